@@ -1,4 +1,4 @@
-set(BATON_ROLES agent blob compute controller keeper pageserver proxy)
+set(BATON_ROLES agent blob compute controller etcd keeper pageserver proxy)
 
 # Fails if target `name` links the library of a role that it is not part of.
 function(baton_check_dependencies name)

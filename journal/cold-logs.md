@@ -27,8 +27,8 @@ From `baton up` to the first write, in two alternating runs on four cores of a b
 | 1 | 2.9 s, 3.0 s | 2.9 s, 2.9 s |
 | 1,001 | 2.9 s, 2.9 s | 3.4 s, 4.0 s |
 
-**Limits.** A restored memory snapshot looks warm. A page server that is replaced before any keeper has started is not awaited. Only the last
-WAL object is compared. A fork that is shorter than the stored history counts as behind, and a recovery or deletion may upload its WAL.
+**Limits.** A restored memory snapshot looks warm. A [shorter fork](bugs/shorter-fork-counts-as-behind.md) and an
+[early replacement](bugs/early-replacement-of-page-server-is-not-awaited.md) of a page server were handled later.
 
 **Tests.** `src/log_client/stored_ends_test.cc` generates trees of backups and silences every subset of the stores.
 `tests/integration/log/test_cold_logs.py` does so with the programs.

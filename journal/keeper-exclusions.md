@@ -62,10 +62,9 @@ a torn write that counted as damage would make a keeper stale after a power loss
 ## Limits
 
 - Two undetected older copies at once are a lost majority.
-- An exclusion that was released only in etcd is open again in an older copy of etcd. Commits are lost if its owner also loses its disk before it has reached
-  the third keeper or written to the restored etcd. This is an [open bug](bugs/older-etcd-copy-reopens-exclusion.md).
-- An excluded keeper that returns while etcd and the third keeper are both down stays excluded until one of them answers. Recording the release in object storage would end
-  that wait, but every recovery with a certificate would then need object storage.
+- An exclusion that was released without the third keeper was open again in an older copy of etcd. [The bucket now lists it too](bugs/older-etcd-copy-reopens-exclusion.md),
+  so every recovery with a certificate needs object storage.
+- An excluded keeper that returns while the third keeper is down, and etcd or object storage too, stays excluded until one of the two failures ends.
 - A certificate helps an empty disk only while its holder is active. If that keeper restarts too, both wait for the dead one.
 - A restored memory snapshot of a machine passes as a crashed process.
 - If a keeper is cut off from both peers but not from the writer, and one of those peers then dies, writes wait until the other two reach each other.

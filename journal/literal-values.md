@@ -40,3 +40,10 @@ also has the other changes of 0.2.0, such as TLS on loopback. Their share was no
 An enum literal now costs each Parse a fingerprint, as a date did already: about 15% of such a select. Shared plans double the last row.
 
 A record has 8 bytes, and 28 for each literal of a date, a time or an enum, instead of about 80 in all.
+
+## A dropped and recreated enum
+
+PostgreSQL's plans do not depend on an enum type, so `SELECT state 'sent' < 'lost'` keeps its folded result after the type is dropped and created
+with another order. Any invalidation ends that, even a `CREATE SCHEMA` in another session, so a program cannot rely on it. After a swap, Baton gives the
+result of the current type, as PostgreSQL does after an invalidation. A literal's key has its type's OID, so old and new values never mix.
+Keeping the old result would mean executing a serialized plan with the OIDs of dropped objects, and was rejected.

@@ -25,8 +25,8 @@ therefore the release and a hash of the sort keys of 131,072 characters and of a
 The agent cannot compute it in its own process: the C library keeps a loaded locale, and also a failed lookup, until the process ends.
 The agent runs a small program instead, and caches each result until the metadata of the source files changes.
 
-A hash of an extension's library, or of a time zone's rules, was rejected. Each security update and each release of Baton would stop
-the tenants that use them.
+A hash of an extension's library, or of the rules of a setting's time zone, was rejected. Each security update and each release of Baton
+would stop the tenants that use them.
 
 ## Wrong guesses
 
@@ -37,8 +37,8 @@ the tenants that use them.
   before the `REINDEX` and found 0 of 500 keys. The list now names the timeline of an unfinished upgrade.
 - The same tester altered a built-in dictionary, whose files were not recorded.
 - Only sessions were refused during an upgrade. A second tester ran SQL over a replication connection, and 1,500 unique keys became 2,996 rows.
-- That tester also showed missed rows with other `C.UTF-8` character classes and other time zone rules. Both are open. Requiring either from every tenant would stop default
-  tenants at each upgrade; recording them only for indexes that use text search, trigrams or a time zone has not been tried.
+- That tester also showed missed rows with other `C.UTF-8` character classes and other time zone rules. Requiring either from every tenant would stop default
+  tenants at each upgrade, so they are [recorded per definition](bugs/index-depends-on-character-classes-and-time-zones.md).
 - Two tests of the fallback removed a preloaded library and expected the tenant to start without it. A library can mask or audit
   data, so they now lower the stack limit below `max_stack_depth`.
 

@@ -67,6 +67,8 @@ only if it needs at most half of the available space.
 
 ## When to write a base run
 
+[A later design](page-store-reads.md) lowered this threshold to a quarter, and made base runs partial.
+
 The usual rule, "deltas have reached a fraction of the base", rewrites an append-only table for nothing, and
 the parcel workload is mostly appends. The rule here is garbage: the current runs are twice as large as a new
 base would be. It also covers dropped tables.

@@ -19,7 +19,8 @@ The rules of provisioning also existed twice: as SQL in the agent, and as a pred
 | When is the log sealed? | Before the catalog write | Not built. Sealing is irreversible, so a failed restore would leave a tenant without a log, unless another stored step forced it to continue |
 | | After it, with a pending flag that holds the first primary back | **Chosen.** The step that ends the replaced timeline was already repeated after a crash |
 | If no page server answers a proxy? | Refuse or wait | Valid logins would depend on a connection that a start does not need |
-| | Resume after 3 s | **Chosen.** The compute still checks the password. An overloaded reader is no such case: the login waits |
+| | Resume after 3 s | The first choice. The compute still checked the password, but a wrong one [started it](bugs/silent-page-servers-let-wrong-password-resume.md) |
+| | After 3 s, ask the candidate agents to relay the read; wait if none succeeds | **Chosen.** A start needs the same two connections |
 
 One pure function, `plan_provisioning`, now says which passwords the next primary sets. The agent applies its result, the proxy checks
 against it, and the controller passes it on. That also fixed a case that nobody had reported: the restore of an undeleted tenant that

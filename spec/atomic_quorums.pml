@@ -49,7 +49,7 @@ proctype run_recovery(byte keeper; byte peers) {
          :: else
          fi
        }
-       M.open_in_etcd = (M.has_read_etcd -> etcd_exclusions : 0);
+       M.listed_exclusions = (M.unread_witnesses == 0 -> listed_by_all : 0);
        if
        :: has_recovered -> activate_log()
        :: else -> clear_answers()

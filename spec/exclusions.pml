@@ -1,6 +1,7 @@
 /*
  * Recovery by pairs, with exclusions, loses no acknowledged fact, which is a commit or a vote.
  * Faults: reboots, empty disks, and one older copy at a time that no witness detects.
+ * With ETCD_RESTORE, etcd can return to any list of exclusions at any time, and the bucket is a second witness.
  * WITHOUT_<RULE> removes one safety rule, and WITH_<RULE> adds a rejected one.
  */
 
@@ -9,6 +10,11 @@
 #endif
 #ifndef EXCLUSIONS
 #define EXCLUSIONS 1
+#endif
+#if defined(ETCD_RESTORE) && !defined(WITHOUT_BUCKET)
+#define WITNESSES 2
+#else
+#define WITNESSES 1
 #endif
 #define NOBODY 4
 #define bit_of(index) (1 << (index))
@@ -42,10 +48,10 @@ typedef Disk {
   byte incarnations[3]     /* The latest known one of each keeper. */
 }
 typedef Memory {
-  unsigned open_in_etcd : EXCLUSIONS;
+  unsigned listed_exclusions : EXCLUSIONS;
   unsigned confirmed_certificates : EXCLUSIONS;
   bit is_active = 1;
-  bit has_read_etcd = 1;
+  unsigned unread_witnesses : WITNESSES;
   unsigned active_peers : 4;      /* Peers that have answered as active. */
   unsigned intact_peers : 4;      /* Peers that have answered as not stale. */
   unsigned seen_certificates : 8; /* For each exclusion, the peers whose answer had its certificate. */
@@ -65,7 +71,10 @@ Memory memories[KEEPERS];
 byte owners[2] = NOBODY, excluded_keepers[2] = NOBODY;
 #define get_owned(keeper) ((owners[0] == keeper) | (owners[1] == keeper) << 1)
 #define get_pair(exclusion) (bit_of(owners[exclusion]) | bit_of(excluded_keepers[exclusion]))
-byte etcd_exclusions, exclusion_count;
+/* The exclusions that each witness lists. Witness 0 is etcd. */
+byte listings[WITNESSES], exclusion_count;
+#define listed_by_all (listings[0] & listings[WITNESSES - 1])
+#define listed_by_any (listings[0] | listings[WITNESSES - 1])
 
 byte boot_counts[3], reboot_count, snapshot_owner = NOBODY, rolled_back_keeper = NOBODY;
 bit is_committed;
@@ -89,7 +98,7 @@ inline erase_disk(index) {
 }
 
 inline clear_answers() {
-  M.active_peers = 0; M.intact_peers = 0; M.seen_certificates = 0; M.confirmed_certificates = 0; M.open_in_etcd = 0
+  M.active_peers = 0; M.intact_peers = 0; M.seen_certificates = 0; M.confirmed_certificates = 0; M.listed_exclusions = 0
 }
 
 inline discard_answer(receiver, sender) {
@@ -101,7 +110,7 @@ inline discard_answer(receiver, sender) {
 
 inline reboot() {
   clear_answers();
-  M.is_active = 0; M.has_read_etcd = 0; M.revoking_peers = 0; M.released_peers = 0;
+  M.is_active = 0; M.unread_witnesses = bit_of(WITNESSES) - 1; M.revoking_peers = 0; M.released_peers = 0;
 #ifndef ATOMIC_QUORUMS
   boot_counts[keeper]++;
   D.incarnations[keeper] = boot_counts[keeper];
@@ -149,7 +158,7 @@ inline receive_message(receiver, sender) {
 #ifdef WITHOUT_ETCD_READ
 #define is_listed_in_etcd(exclusion) (exclusion < exclusion_count)
 #else
-#define is_listed_in_etcd(exclusion) has(M.open_in_etcd, exclusion)
+#define is_listed_in_etcd(exclusion) has(M.listed_exclusions, exclusion)
 #endif
 #define has_certifier(exclusion, members) ((get_peers(M.seen_certificates, exclusion) & members) != 0)
 #define get_closed_peer(exclusion, members) \
@@ -182,6 +191,14 @@ inline activate_log() {
 
 inline restore_exclusions(set) { D.exclusions = D.exclusions | set }
 
+inline read_witness(witness) {
+#ifndef WITHOUT_RESTORE_FROM_ETCD
+  restore_exclusions(listings[witness] & get_owned(keeper));
+#endif
+  D.open = D.open & listings[witness];
+  M.unread_witnesses = M.unread_witnesses & ~bit_of(witness)
+}
+
 #define may_roll_back (rolled_back_keeper == NOBODY || rolled_back_keeper == keeper)
 /* One reboot is reserved for the restore of a snapshot. */
 #define may_reboot (reboot_count < REBOOTS - (snapshot_owner != NOBODY))
@@ -195,13 +212,12 @@ proctype run_keeper(byte keeper) {
        rolled_back_keeper = (rolled_back_keeper == keeper -> NOBODY : rolled_back_keeper); reboot() }
   :: d_step { snapshot_owner == keeper && may_roll_back ->
        copy_disk(keeper, SNAPSHOT); erase_disk(SNAPSHOT); snapshot_owner = NOBODY; rolled_back_keeper = keeper; reboot() }
-  :: d_step { !M.has_read_etcd ->
-#ifndef WITHOUT_RESTORE_FROM_ETCD
-       restore_exclusions(etcd_exclusions & get_owned(keeper));
+  :: d_step { has(M.unread_witnesses, 0) -> read_witness(0) }
+#if WITNESSES == 2
+  :: d_step { has(M.unread_witnesses, 1) -> read_witness(1) }
 #endif
-       D.open = D.open & etcd_exclusions; M.has_read_etcd = 1 }
 #ifndef ATOMIC_QUORUMS
-  :: d_step { !M.is_active && M.has_read_etcd -> M.open_in_etcd = M.open_in_etcd | etcd_exclusions }
+  :: d_step { !M.is_active && M.unread_witnesses == 0 -> M.listed_exclusions = M.listed_exclusions | listed_by_all }
   :: d_step { !M.is_active && has_recovered -> activate_log() }
 #endif
   od
@@ -225,9 +241,9 @@ inline poll_peer(peer) {
 
 proctype contact_peer(byte keeper; byte peer) {
   do
-  :: d_step { exclusion_count < EXCLUSIONS && M.has_read_etcd && is_peer && is_canonical_exclusion ->
+  :: d_step { exclusion_count < EXCLUSIONS && !has(M.unread_witnesses, 0) && is_peer && is_canonical_exclusion ->
        owners[exclusion_count] = keeper; excluded_keepers[exclusion_count] = peer;
-       etcd_exclusions = etcd_exclusions | bit_of(exclusion_count);
+       for (item : 0 .. WITNESSES - 1) { listings[item] = listings[item] | bit_of(exclusion_count) }
        D.exclusions = D.exclusions | bit_of(exclusion_count); D.open = D.open | bit_of(exclusion_count);
        exclusion_count++ }
 #ifndef ATOMIC_QUORUMS
@@ -243,7 +259,7 @@ proctype contact_peer(byte keeper; byte peer) {
 #else
 #define is_releasing has(OWNER_DISK.releasing, exclusion)
 #endif
-#define is_released_in_etcd (is_releasing && OWNER_MEMORY.has_read_etcd && !has(etcd_exclusions, exclusion))
+#define is_released_at_witnesses (is_releasing && OWNER_MEMORY.unread_witnesses == 0 && !has(listed_by_any, exclusion))
 #define is_certifier has(get_certifiers(exclusion, owners[exclusion] % KEEPERS), keeper)
 
 proctype run_certifier(byte keeper; byte exclusion) {
@@ -271,14 +287,20 @@ proctype release_exclusion(byte exclusion) {
   do
   :: d_step { has(OWNER_DISK.exclusions, exclusion) ->
        OWNER_DISK.open = OWNER_DISK.open & ~bit_of(exclusion); OWNER_DISK.releasing = OWNER_DISK.releasing | bit_of(exclusion) }
-  :: d_step { is_releasing && OWNER_MEMORY.has_read_etcd -> etcd_exclusions = etcd_exclusions & ~bit_of(exclusion) }
+  :: d_step { is_releasing && !has(OWNER_MEMORY.unread_witnesses, 0) -> listings[0] = listings[0] & ~bit_of(exclusion) }
+#if WITNESSES == 2
+  :: d_step { is_releasing && !has(OWNER_MEMORY.unread_witnesses, 1) -> listings[1] = listings[1] & ~bit_of(exclusion) }
+#endif
+#ifdef ETCD_RESTORE
+  :: d_step { exclusion < exclusion_count -> listings[0] = listings[0] ^ bit_of(exclusion) }
+#endif
   /* The poll of the excluded keeper that follows the record of the release. */
-  :: d_step { is_released_in_etcd || get_peers(OWNER_MEMORY.revoking_peers, exclusion) != 0 ->
+  :: d_step { is_released_at_witnesses || get_peers(OWNER_MEMORY.revoking_peers, exclusion) != 0 ->
 #ifndef WITHOUT_POLL_AT_RELEASE
        receive_message(owners[exclusion], excluded_keepers[exclusion]);
 #endif
        if
-       :: is_released_in_etcd ->
+       :: is_released_at_witnesses ->
          OWNER_DISK.exclusions = OWNER_DISK.exclusions & ~bit_of(exclusion);
          OWNER_DISK.open = OWNER_DISK.open & ~bit_of(exclusion);
          OWNER_DISK.releasing = OWNER_DISK.releasing & ~bit_of(exclusion);

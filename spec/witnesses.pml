@@ -7,6 +7,10 @@
 #ifndef MAX_BATCH
 #define MAX_BATCH 4
 #endif
+/* Whether the keeper can get a second disk and a second machine. Five batches then give over 150 million states. */
+#ifndef HAS_SPARES
+#define HAS_SPARES 1
+#endif
 #define BOTH_PEERS 3
 
 /* A process is named by its first batch. */
@@ -96,6 +100,9 @@ inline check_etcd() {
     disk.has_etcd_lost_markers = 1; disk.is_continuous = disk.is_continuous && !disk.needs_etcd_check
   :: etcd_markers[disk.id] == 0 && etcd_markers[1 - disk.id] != 0 ->
     disk.is_continuous = disk.is_continuous && disk.proving_process > etcd_markers[1 - disk.id]
+#ifdef WITHOUT_CLEAN_SHUTDOWN_PROOF
+  :: etcd_markers[disk.id] != 0 && etcd_markers[disk.id] == disk.interruption_batch -> disk.is_continuous = disk.was_continuous
+#endif
   :: etcd_markers[disk.id] != 0 && is_clean_shutdown[disk.id] && etcd_markers[disk.id] == disk.interruption_batch ->
     disk.is_continuous = disk.was_continuous
   :: else
@@ -135,6 +142,9 @@ inline recover_log() {
 #endif
 #define may_activate (!is_active && (!needs_claim || disk.claim == disk.last_process))
 
+#ifdef WITHOUT_FIRST_MARKER
+#define has_published has_checked_etcd
+#endif
 #define has_witnesses \
   (answering_peers != 0 && has_published && !disk.has_etcd_lost_markers || answering_peers == BOTH_PEERS && !disk.needs_etcd_check)
 #define can_recover (answering_peers == BOTH_PEERS || answering_peers != 0 && has_published)
@@ -147,14 +157,14 @@ active proctype run_keeper() {
     batch_count < MAX_BATCH ->
     if
     :: has_copy -> assign_disk(disk, copy)
-    :: !has_second_disk ->
+    :: HAS_SPARES && !has_second_disk ->
       has_second_disk = 1; disk.id = 1; disk.batches = 1; disk.last_batch = 0; disk.last_process = 0; disk.claim = 0; disk.is_stale = 1
     :: true
     fi;
     if
     :: local_markers[0] = 0; local_markers[1] = 0
     /* The keeper moves to another machine, and later returns to the first one, which has not rebooted. */
-    :: other_machine_marker == 0 -> other_machine_marker = local_markers[0]; local_markers[0] = 0; local_markers[1] = 0
+    :: HAS_SPARES && other_machine_marker == 0 -> other_machine_marker = local_markers[0]; local_markers[0] = 0; local_markers[1] = 0
     :: other_machine_marker != 0 -> local_markers[0] = other_machine_marker; local_markers[1] = 0; other_machine_marker = 0
     :: true
     fi;

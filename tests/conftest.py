@@ -9,16 +9,18 @@ from pathlib import Path
 
 import pytest
 
-from support.cluster import Cluster
+from support.cluster import REPOSITORY, Cluster
 from support.cluster_logs import keep_logs, list_log_tails
 from support.sanitizers import check_sanitizer_reports
 
+FAILURE_LOG_PATH = REPOSITORY / "build/test-report/failures.log"
 # Parts of the ids of tests that take about a minute or more.
 LONG_TEST_PATTERNS = [
     "test_fleet.py::test_suspended",
     "test_model.py::test_promises",
     "test_scenarios.py",
     "test_package.py",
+    "test_postgis_suite",
     "test_postgres_suites.py",
     "test_random_workload",
     "test_far_behind_keeper",
@@ -117,3 +119,12 @@ def pytest_runtest_makereport():
         report.longrepr = f"CI may skip no test, because a fault would then go untested: {report.longrepr}"
     if report.failed:
         report.sections.extend(list_log_tails())
+
+
+def pytest_runtest_logreport(report):
+    """pytest itself prints failures only at the end of a run."""
+    if report.failed and "PYTEST_XDIST_WORKER" in os.environ:
+        FAILURE_LOG_PATH.parent.mkdir(exist_ok=True)
+        with FAILURE_LOG_PATH.open("a") as log:
+            log.write(f"FAILED {report.nodeid}\n{report.longreprtext}\n")
+            log.writelines(f"{title}\n{text}\n" for title, text in report.sections)

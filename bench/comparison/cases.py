@@ -6,10 +6,11 @@ import random
 import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
-from dataclasses import dataclass, replace
+from dataclasses import dataclass, field, replace
 from pathlib import Path
 from typing import Any
 
+from bench.comparison.timeline import record_timeline
 from bench.support.commands import REPOSITORY, run_sql
 from bench.support.machines import Machines
 from bench.support.pgbench import Load, LoadResult, run_load
@@ -109,6 +110,8 @@ class Measurement:
     # The first zone's write p99 in each interval.
     interval_p99_ms: list[float]
     primary_usage: Counters
+    # With --timeline: a line for each interval.
+    timeline: list[str] = field(default_factory=list)
 
 
 def parse_case(text: str, options: argparse.Namespace) -> tuple[Case, argparse.Namespace]:
@@ -177,8 +180,11 @@ def measure_case(
     start_count = count_stored_writes()
     wait_until_machine_is_idle()
     machines.exchange_values()
-    with ThreadPoolExecutor(1) as pool:
+    with ThreadPoolExecutor(2) as pool:
         future = pool.submit(run_zone_load, machines, url, case, options)
+        timeline = None
+        if options.timeline and machines.is_first_client:
+            timeline = pool.submit(record_timeline, url, options.warmup, options.seconds, options.interval)
         time.sleep(options.warmup)
         usage = measure_machine_usage(options.seconds)
     reports = machines.exchange_values({"usage": usage, "load": future.result()})
@@ -192,4 +198,5 @@ def measure_case(
         latencies=[zone["latencies"] for zone in zones],
         interval_p99_ms=zones[0]["interval_p99_ms"],
         primary_usage=reports[machines.primary_host]["usage"],
+        timeline=timeline.result() if timeline else [],
     )

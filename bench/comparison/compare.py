@@ -29,6 +29,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--seconds", type=int, default=20, help="measured seconds per run")
     parser.add_argument("--warmup", type=int, default=8, help="further seconds at the start of each run")
     parser.add_argument("--interval", type=int, default=60, help="a longer run also reports write p99 per interval")
+    parser.add_argument("--timeline", action="store_true", help="report disk, CPU and wait events per interval")
     parser.add_argument("--parcels", type=int, default=1_000_000)
     options = parse_common_arguments(parser)
     if options.cases == ["transactions"]:

@@ -5,6 +5,7 @@ from collections import defaultdict
 from statistics import median
 
 from bench.comparison.cases import Measurement
+from bench.comparison.timeline import HEADING
 from bench.support.statistics import QUANTILES
 
 COLORS = ["#0072b2", "#d55e00", "#009e73", "#cc79a7", "#e69f00", "#56b4e9"]
@@ -56,7 +57,10 @@ def format_table(measurements: list[Measurement]) -> str:
             rows.append([*row, format_number(max(run.primary_usage["steal"] for run in runs))])
     lines = [f"| {' | '.join(row)} |" for row in rows]
     for run in measurements:
-        if len(run.interval_p99_ms) > 1:
+        if run.timeline:
+            lines.append(f"{run.case}, {run.system}: write p99 ms, {HEADING}")
+            lines += [f"{p99_ms:.0f} {line}" for p99_ms, line in zip(run.interval_p99_ms, run.timeline)]
+        elif len(run.interval_p99_ms) > 1:
             values = ", ".join(map(format_number, run.interval_p99_ms))
             lines.append(f"{run.case}, {run.system}: write p99 per interval, ms: {values}")
     return "\n".join(lines)

@@ -136,11 +136,17 @@ def start_run(machines: Machines, text: str, options: argparse.Namespace, trials
     """Starts the system `text` within its memory limits, with new data."""
     name, *settings = text.split(",")
     buffers_mb, data_mb = options.memory_mb // 4, round(options.data_ratio * options.memory_mb)
+    if not name.startswith(("peer", "ceiling")):
+        settings = [
+            f"baton.file_cache_size={data_mb // 2}MB",
+            # The default in such a control group, which the agents enter only after their start.
+            f"agent.compute_memory={options.memory_mb // 2}MB",
+            *settings,
+        ]
     text = ",".join([name, f"shared_buffers={buffers_mb}MB", *settings])
     with contextlib.ExitStack() as groups, prepare_system(machines, text, options) as system:
         if isinstance(system, BatonSystem):
             system.start_cluster()
-            # The automatic file cache has up to 8 times shared_buffers, which is a fifth of the data.
             for role, limit_mb in (("agent", options.memory_mb), ("pageserver", 2 * options.memory_mb)):
                 for pid in system.list_local_pids(role).values():
                     groups.enter_context(limit_memory(options.memory_group, pid, limit_mb * 2**20))

@@ -1,5 +1,5 @@
 // Connects node-postgres to the first live proxy. The argument is the output of
-// `baton tenant url NAME --format list`.
+// `baton tenant url NAME --format node`.
 const { setTimeout: sleep } = require("timers/promises");
 const { Pool } = require("pg");
 

@@ -20,7 +20,7 @@ Views that call a function whose body is a string are refreshed last, and then a
 At first the passes also ended if two of them changed the same views. An independent tester (a model), in the area `follow-up fixes`, showed
 that this leaves fallback values in views with volatile columns. Such a view now causes one pass for each view that calls a function with a string body.
 
-`pg_restore` can store such a fallback too, so an import runs the same passes after its copy (`src/cli/import_views.cc`).
+`pg_restore` can store such a fallback too, so an import runs the same passes after its copy (`src/importer/views.cc`).
 
 ## Cost
 

@@ -15,7 +15,7 @@
 **Cost.** The database's owner can now read its tokens. Each restored batch of 64 kB blocks tagged transactions until it commits.
 500,000 tokens took 0.6 s to dump and 9.6 s to restore, in one run on a busy machine.
 
-**What remains.** Another distribution's `pg_dump` and subscriptions carry no tokens. A purged token with non-ASCII characters loses its fingerprint in a database of another encoding.
+**Later fix.** [Moves that carry no tokens](move-without-tokens-answers-aborted.md) are recognizable after all.
 
 **No bug.** A publication `FOR ALL TABLES` in a database from `template0` neither lists nor sends the table, thanks to patch 94.
 

@@ -19,7 +19,7 @@ At first, only a transaction id counted as a write. An independent tester (a mod
 
 **Cost.** One test of an empty vector per transaction event. A procedure that has sent output waits for one round trip to the proxy per read.
 
-**What remains.** `ROLLBACK PREPARED` reverts nothing. A crash repeats the last result, also if its transaction committed.
+**What remains.** A crash repeats the last result, also if its transaction committed.
 
 **Test.** `tests/integration/compute/test_slot_transactions.py` compares random transactions with a model. `test_quota_errors.py` has the original case.
 In one run of PostgreSQL's `test_decoding` suite, only `ddl`, `slot` and `stats` differed, which expect physical slots and a limit of four slots.

@@ -1,4 +1,4 @@
-# An older copy of etcd reopens a released exclusion (open)
+# An older copy of etcd reopens a released exclusion
 
 **Found by** the design's [list of limits](../keeper-exclusions.md#limits). An independent tester (a model) reproduced it.
 
@@ -14,14 +14,25 @@ and `baton tenant recover` keeps the history without the commit. B's next write 
 
 Without the restore of etcd, B waits for A and nothing is lost. The same holds if C is killed instead of paused, because C then needs a peer that is not stale.
 
-**Cause.** `LogProver::check_exclusion` takes an exclusion that etcd lists for one that was never released. The catalog's lineage covers only changes of tenants,
+**Cause.** `LogProver::check_exclusion` took an exclusion that etcd lists for one that was never released. The catalog's lineage covers only changes of tenants,
 so no node rejects a copy that lacks only writes of witness records.
 
-**Fix.** None. Neither of these options has been tried:
+**Fix.** The bucket lists each keeper's open exclusions too. A certificate counts only if both lists have its exclusion, and a release without the third keeper
+removes it from both. The loss now needs older copies of etcd and of the bucket, both from the time of one exclusion.
 
-| Option | Effect |
+| Option | Result |
 | --- | --- |
-| Unless C has revoked its certificate, B also records the release in object storage before it forms a quorum with A. A recovery with a certificate requires that record to be absent | Preferred: the loss then needs an older bucket too. Such releases and recoveries wait during an outage of object storage |
+| A second list in the bucket | Chosen. An empty or wrong bucket proves nothing, and each keeper has one object |
+| A tombstone in the bucket for each release | Needs no conditional write, but tombstones accumulate, and an empty disk cannot restore its exclusions from them while etcd lacks those |
 | The release writes a key of the catalog's lineage | Any node that has seen the release rejects the copy. But B can read etcd before that, and no such node may be running |
+| The exclusion names etcd's Raft term, which a restore changes | `etcdctl snapshot restore` starts the terms again, so the same term can recur |
+| C must have followed etcd without interruption | Fails whenever B's machine also runs an etcd member, or B and C lose power together |
 
-**Test.** `tests/known_issues/test_open_keeper_bugs.py`, which still fails. Its first version lost nothing, because C read the commit from its socket buffer when it resumed.
+**Cost.** One GET per keeper start, and one GET and PUT when an exclusion begins or ends. During an outage of object storage, two cases that already have two failed
+keepers now wait for it or for the missing keeper: a reboot or a lost disk beside a dead keeper, and a keeper that was excluded before the outage and returns after a second one has died.
+
+The first version also excluded keepers during the outage, and listed them in the bucket later. Such an exclusion could help no recovery, but still blocked that quorum. Releasing
+all exclusions when the bucket fails was rejected: a reboot during the outage would then wait for the dead keeper instead of the bucket.
+
+**Tests.** `test_keeper_restored_etcd.py`; `RestoredEtcdTest`; the simulation's `fault_restored_etcd`, with a planted bug; and `ETCD_RESTORE` in the model, which
+loses a commit with `WITHOUT_BUCKET`. The first version of the cluster test lost nothing, because C read the commit from its socket buffer when it resumed.

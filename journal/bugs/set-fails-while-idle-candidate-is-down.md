@@ -1,21 +1,13 @@
-# `tenant set` failed while an idle candidate was down
+# `tenant set` failed beside a down candidate
 
-**Found by** an independent tester (a model), in the area `operator`.
+**Found by** an independent tester (a model).
 
-**Symptom.** The command failed after 50 s with "not yet in effect", although the only compute had the change.
+**Symptom.** The change was in effect at once, but the command failed after 50 s.
 
-**Cause.** `wait_until_applied` needed a reply of every candidate agent.
+**Cause.** It waited for every candidate, because one with an old catalog would revert the change in a swap without etcd.
 
-**Fix.** Only for a rotation of passwords: it skips an agent that is down and has no replica, if a quorum of keepers reports a
-primary on another agent. The bug is open for settings and options.
+**Fix.** A majority of the tenant's keepers adopts the record instead. Each start asks such a majority, in parallel with its check of the page servers.
 
-**Failed attempts.** Skipping that agent for every change [let settings revert](setting-reverts-on-returned-candidate.md). To
-prevent that, the keepers would have to store the settings with the writer; this was not built. It would add a wait for
-the newer record to every start, and cover no suspended tenant. Fetching the record from the keepers' catalog caches only while etcd is
-known to be down would miss an agent whose connection to etcd is silently cut. A candidate that runs
-[receives the record from the controller](setting-reverts-on-candidate-without-etcd.md).
+**Limit.** Keepers save their catalog in the background, as candidates did before. The change can be reverted if they crash within that moment and etcd is down too.
 
-**Cost.** A read of the keepers' states while a candidate is down.
-
-**Test.** `test_only_a_rotation_needs_no_reply_of_an_idle_candidate` in `tests/integration/tenants/test_command_completion.py`, and
-the expected failure `test_setting_needs_no_reply_of_an_idle_candidate` in `tests/known_issues/test_open_tenant_bugs.py`.
+**Test.** `test_candidate_that_was_down_during_a_change_keeps_it_without_etcd`.

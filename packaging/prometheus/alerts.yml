@@ -2,6 +2,11 @@
 groups:
   - name: baton-tenants
     rules:
+      - alert: BatonTenantsUnavailable
+        expr: max(baton_controller_unavailable_tenants) > 0
+        for: 30s
+        labels: {severity: critical}
+        annotations: {summary: "{{ $value }} tenants are unavailable"}
       - alert: BatonTenantHasNoPrimary
         expr: avg by (tenant) (baton_keeper_log_is_writer_silent) > 0.5
         for: 30s
@@ -21,6 +26,11 @@ groups:
         for: 1m
         labels: {severity: critical}
         annotations: {summary: "No page server ingests the log of {{ $labels.tenant }}"}
+      - alert: BatonBackupLagging
+        expr: min by (tenant) (baton_controller_backup_lag_seconds) > 5
+        for: 1m
+        labels: {severity: warning}
+        annotations: {summary: "The second bucket lacks {{ $value | humanizeDuration }} of {{ $labels.tenant }}"}
       - alert: BatonLogQuotaNearlyFull
         expr: max by (tenant) (baton_keeper_log_quota_usage_ratio) > 0.6
         for: 1m
@@ -50,9 +60,34 @@ groups:
         for: 5m
         labels: {severity: warning}
         annotations: {summary: "A replica of {{ $labels.tenant }} is {{ $value | humanize1024 }}B behind"}
+      - alert: BatonWraparoundNear
+        expr: baton_compute_xid_age > 1e9
+        for: 5m
+        labels: {severity: critical}
+        annotations: {summary: "{{ $labels.tenant }} has unfrozen ids of age {{ $value | humanize }}"}
+      - alert: BatonSlotLagging
+        expr: baton_compute_slot_lag_bytes > 4 * 2^30
+        for: 15m
+        labels: {severity: warning}
+        annotations: {summary: "A replication slot of {{ $labels.tenant }} retains {{ $value | humanize1024 }}B of WAL"}
 
   - name: baton-nodes
     rules:
+      - alert: BatonNoProxyAnswers
+        expr: absent(baton_node_info{role="proxy"})
+        for: 30s
+        labels: {severity: critical}
+        annotations: {summary: "No proxy answers, so no client can connect"}
+      - alert: BatonNodeUnhealthy
+        expr: baton_node_is_healthy == 0 or baton_node_is_disk_slow == 1
+        for: 1m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} reports an error or a slow disk"}
+      - alert: BatonCertificateExpiring
+        expr: baton_proxy_certificate_expiry_seconds - time() < 14 * 86400
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "The certificate of {{ $labels.instance }} expires within 14 days"}
       - alert: BatonNodeDown
         expr: up{job="baton"} == 0
         for: 1m

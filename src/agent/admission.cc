@@ -1,12 +1,9 @@
 #include "agent/admission.h"
 
-#include <unistd.h>
-
 #include <algorithm>
 #include <charconv>
-#include <fstream>
 
-#include "agent/process/memory_limit.h"
+#include "agent/health/memory_status.h"
 #include "catalog/tenant_size.h"
 #include "common/address.h"
 #include "rpc/server.h"
@@ -16,6 +13,7 @@ namespace {
 
 /// What a compute touches before it serves a query.
 constexpr uint64_t kMinAvailableMemoryBytes = 128 * kMiB;
+constexpr Duration kShortageLifetime = 10min;
 
 bool parse_port(std::string_view text, uint16_t& port) {
   const auto [end, error] = std::from_chars(text.data(), text.data() + text.size(), port);
@@ -34,35 +32,41 @@ StatusOr<PortRange> parse_port_range(std::string_view text) {
   return range;
 }
 
-uint64_t get_memory_size_bytes() {
-  const uint64_t physical_bytes = static_cast<uint64_t>(sysconf(_SC_PHYS_PAGES)) * sysconf(_SC_PAGESIZE);
-  std::string group;
-  std::ifstream("/proc/self/cgroup") >> group;
-  uint64_t limit_bytes = 0;
-  if (group.starts_with("0::"))
-    std::ifstream("/sys/fs/cgroup" + group.substr(3) + "/memory.max") >> limit_bytes;
-  return limit_bytes == 0 ? physical_bytes : std::min(physical_bytes, limit_bytes);
-}
-
 ResourcePool::ResourcePool(std::string listen_host, PortRange ports, uint64_t memory_budget_bytes,
-                           size_t max_compute_count)
+                           size_t max_compute_count, uint64_t min_free_memory_bytes)
     : listen_host_(std::move(listen_host)),
       ports_(ports),
       next_port_(ports.first),
       memory_budget_bytes_(memory_budget_bytes),
-      max_compute_count_(max_compute_count) {}
+      max_compute_count_(max_compute_count),
+      min_free_memory_bytes_(min_free_memory_bytes) {}
 
 Status ResourcePool::check_capacity() const {
   if (used_ports_.size() >= max_compute_count_) {
     return make_error(StatusCode::kResourceExhausted, "the agent runs max_computes={} computes",
                       max_compute_count_);
   }
-  if (const uint64_t available_bytes = read_proc_size_bytes("/proc/meminfo", "MemAvailable:", UINT64_MAX);
-      available_bytes < kMinAvailableMemoryBytes) {
-    return make_error(StatusCode::kResourceExhausted,
-                      "the agent's machine has only {} MiB of available memory", available_bytes / kMiB);
+  if (const MemoryStatus memory = read_memory_status();
+      memory.available_bytes < std::min(kMinAvailableMemoryBytes, memory.size_bytes / 16)) {
+    return make_error(StatusCode::kResourceExhausted, "the agent has only {} MiB of available memory",
+                      memory.available_bytes / kMiB);
   }
   return OkStatus();
+}
+
+uint64_t ResourcePool::measure_surplus_bytes() const {
+  const uint64_t available_bytes = read_memory_status().available_bytes;
+  return available_bytes - std::min(available_bytes, min_free_memory_bytes_);
+}
+
+bool ResourcePool::detect_memory_shortage() {
+  if (measure_surplus_bytes() > 0) return false;
+  shortage_end_time_ = Clock::now() + kShortageLifetime;
+  return true;
+}
+
+uint64_t ResourcePool::measure_free_memory_bytes() const {
+  return had_memory_shortage() ? 0 : measure_surplus_bytes();
 }
 
 StatusOr<std::shared_ptr<const ResourcePool::Reservation>> ResourcePool::reserve(
@@ -74,7 +78,8 @@ StatusOr<std::shared_ptr<const ResourcePool::Reservation>> ResourcePool::reserve
   const uint64_t size_bytes =
       shared_buffers_bytes.value_or(catalog::choose_default_buffers_bytes(free_bytes));
   reserved_bytes_ += size_bytes;
-  return std::shared_ptr<const Reservation>(new Reservation{port, size_bytes, size_bytes <= free_bytes},
+  const bool is_within_budget = size_bytes <= std::min(free_bytes, measure_surplus_bytes());
+  return std::shared_ptr<const Reservation>(new Reservation{port, size_bytes, is_within_budget},
                                             [this](const Reservation* reservation) {
                                               used_ports_.erase(reservation->port);
                                               reserved_bytes_ -= reservation->shared_buffers_bytes;

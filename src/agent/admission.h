@@ -21,9 +21,6 @@ struct PortRange {
 /// Parses "FIRST-LAST".
 StatusOr<PortRange> parse_port_range(std::string_view text);
 
-/// Returns the machine's memory, or the limit of this process's control group if that is lower.
-uint64_t get_memory_size_bytes();
-
 /// Hands out this machine's ports and buffer memory to computes.
 class ResourcePool {
  public:
@@ -31,12 +28,12 @@ class ResourcePool {
   struct Reservation {
     uint16_t port = 0;
     uint64_t shared_buffers_bytes = 0;
-    /// Whether the memory budget covered this reservation and all earlier ones.
+    /// Whether both the memory budget and the available memory covered this reservation.
     bool is_within_budget = false;
   };
 
   ResourcePool(std::string listen_host, PortRange ports, uint64_t memory_budget_bytes,
-               size_t max_compute_count);
+               size_t max_compute_count, uint64_t min_free_memory_bytes = 0);
 
   /// ResourceExhausted, naming the limit, if this machine cannot take another compute. A compute that
   /// replaces one with `replaced_bytes` of buffers may exceed max_compute_count and reuses that memory.
@@ -44,9 +41,19 @@ class ResourcePool {
                                                        std::optional<uint64_t> replaced_bytes = std::nullopt);
 
   [[nodiscard]] Status check_capacity() const;
+  /// Whether the reservations exceed the memory budget.
+  [[nodiscard]] bool is_overcommitted() const { return reserved_bytes_ > memory_budget_bytes_; }
+  /// Returns whether less than `min_free_memory_bytes` is available, and remembers that.
+  bool detect_memory_shortage();
+  /// Whether there was a shortage in the last 10 minutes, so that whatever was freed must not return yet.
+  [[nodiscard]] bool had_memory_shortage() const { return Clock::now() < shortage_end_time_; }
+  /// As in proto::FreeMemory; 0 if had_memory_shortage.
+  [[nodiscard]] uint64_t measure_free_memory_bytes() const;
 
  private:
   StatusOr<uint16_t> allocate_port();
+  /// Returns the available memory beyond `min_free_memory_bytes_`.
+  [[nodiscard]] uint64_t measure_surplus_bytes() const;
 
   std::string listen_host_;
   PortRange ports_;
@@ -55,6 +62,8 @@ class ResourcePool {
   uint64_t memory_budget_bytes_;
   uint64_t reserved_bytes_ = 0;
   size_t max_compute_count_;
+  uint64_t min_free_memory_bytes_;
+  TimePoint shortage_end_time_;
 };
 
 /// Limits how many computes start at once, and starts the highest priority first.

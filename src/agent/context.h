@@ -29,6 +29,9 @@ struct Context {
   Duration hang_timeout;
   /// A primary that writes this much WAL per second keeps a spare compute; 0 keeps none.
   uint64_t spare_wal_bytes_per_second = 0;
+  /// As in Options.
+  uint64_t private_memory_limit_bytes = 0;
+  uint64_t min_free_disk_bytes = 0;
   Confinement confinement;
   /// Per compute; 0 disables prewarming.
   int prewarm_worker_count = 0;

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <thread>
 
+#include "agent/health/memory_status.h"
+
 namespace baton::agent {
 namespace {
 
@@ -20,8 +22,11 @@ Options read_options(Settings& settings) {
   if (!ports.ok()) settings.reject("compute_ports", std::string(ports.status().message()));
   options.compute_ports = ports.value_or(PortRange{});
   options.compute_user = settings.get_string("compute_user", "nobody");
-  options.compute_memory_bytes = settings.get_size("compute_memory", get_memory_size_bytes() / 2);
-  options.private_memory_limit_bytes = settings.get_size("max_private_memory", get_memory_size_bytes() / 4);
+  const uint64_t memory_bytes = read_memory_status().size_bytes;
+  options.compute_memory_bytes = settings.get_size("compute_memory", memory_bytes / 2);
+  options.min_free_memory_bytes = settings.get_size("min_free_memory", std::min(memory_bytes / 10, 2 * kGiB));
+  options.private_memory_limit_bytes =
+      settings.get_size("max_private_memory", std::max(memory_bytes / 4, 256 * kMiB));
   if (options.private_memory_limit_bytes < 128 * kMiB)
     settings.reject("max_private_memory", "the minimum is 128MB");
   options.min_free_disk_bytes = settings.get_size("min_free_disk", 16 * kMiB);

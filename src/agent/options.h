@@ -15,6 +15,7 @@ struct Options {
   std::string compute_user;
   uint64_t compute_memory_bytes = 0;
   uint64_t private_memory_limit_bytes = 0;
+  uint64_t min_free_memory_bytes = 0;
   uint64_t min_free_disk_bytes = 0;
   size_t max_compute_count = 0;
   size_t max_concurrent_start_count = 0;

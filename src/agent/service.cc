@@ -14,7 +14,10 @@
 #include "agent/term/pageserver_client.h"
 #include "agent/term/predecessor.h"
 #include "catalog/tenant_size.h"
+#include "node/disk_monitor.h"
+#include "node/role_reads.h"
 #include "protocol/disaster_recovery.pb.h"
+#include "protocol/fleet.pb.h"
 #include "protocol/planned_swap.pb.h"
 #include "runtime/metrics.h"
 
@@ -24,6 +27,7 @@ namespace {
 constexpr Duration kStartPermitDuration = 2s;
 constexpr Duration kHousekeepingInterval = 1s;
 constexpr Duration kMemoryCheckInterval = 500ms;
+constexpr Duration kShortageCheckInterval = 250ms;
 constexpr Duration kDiskCheckInterval = 250ms;
 constexpr Duration kCatalogRefreshTimeout = 1s;
 constexpr Duration kPageserverCheckTimeout = 1500ms;
@@ -79,12 +83,15 @@ class AgentService : public node::Service {
   Task<> run_housekeeping();
   [[nodiscard]] uint64_t get_private_memory_limit(TimelineId timeline) const;
   Task<> run_memory_checks();
+  Task<> run_shortage_checks();
+  Task<> relieve_memory_shortage();
   Task<> run_disk_checks();
   void update_disk_status(Status status);
 
   Options options_;
   std::unique_ptr<Context> context_;
   std::optional<SettingsTrial> settings_trial_;
+  std::optional<node::DiskMonitor> disk_monitor_;
   /// Separate from the node's pool, so that waiting for etcd never delays a start.
   std::optional<asio::thread_pool> refresh_pool_;
   absl::flat_hash_map<TimelineId, SupervisorPtr> supervisors_;
@@ -111,11 +118,13 @@ Status AgentService::start(node::Node& node) {
       .policy_options = options_.policy,
       .hang_timeout = options_.hang_timeout,
       .spare_wal_bytes_per_second = options_.spare_wal_bytes_per_second,
+      .private_memory_limit_bytes = options_.private_memory_limit_bytes,
+      .min_free_disk_bytes = options_.min_free_disk_bytes,
       .confinement = std::move(confinement),
       .prewarm_worker_count = options_.prewarm_worker_count,
       .reaper = ProcessReaper(node.executor),
       .resources = ResourcePool(node.listen_host, options_.compute_ports, options_.compute_memory_bytes,
-                                options_.max_compute_count),
+                                options_.max_compute_count, options_.min_free_memory_bytes),
       .start_queue = StartQueue(node.executor, options_.max_concurrent_start_count, kStartPermitDuration),
       .watcher =
           log_client::LogWatcher(node.executor, node.secret.get_cluster_credential(), handle_view_change)});
@@ -129,10 +138,12 @@ Status AgentService::start(node::Node& node) {
   node.record.set_capacity_bytes(options_.compute_memory_bytes);
   settings_trial_.emplace(*context_);
   refresh_pool_.emplace(2);
+  disk_monitor_.emplace(node);
   add_handlers(node);
   add_requirement_handlers(*node.router);
   spawn(node.executor, run_housekeeping());
   spawn(node.executor, run_memory_checks());
+  spawn(node.executor, run_shortage_checks());
   spawn(node.executor, run_disk_checks());
   return OkStatus();
 }
@@ -192,6 +203,10 @@ void AgentService::write_stop_report() {
 }
 
 void AgentService::add_handlers(node::Node& node) {
+  node::add_role_relay_handler(node, [this](TimelineId timeline, const Status& error) {
+    if (const SupervisorPtr supervisor = find_supervisor(timeline.value))
+      supervisor->record_login_error(error);
+  });
   node.router->add_async_handler<proto::CheckPageserversRequest>(
       [this](const proto::CheckPageserversRequest& request) {
         return check_pageserver_access(TimelineId(request.timeline()));
@@ -223,6 +238,13 @@ void AgentService::add_handlers(node::Node& node) {
         const Status status = supervisor ? supervisor->keep_spare(request.warm_cache_plan())
                                          : absl::NotFoundError("the agent is not a candidate of the tenant");
         status.ok() ? responder.reply(proto::Empty()) : responder.fail(status);
+      });
+  node.router->add_handler<proto::GetFreeMemoryRequest>(
+      [this](const rpc::Responder& responder, auto&&, auto) {
+        proto::FreeMemory memory;
+        if (context_->disk_status.ok() && !context_->is_stopping)
+          memory.set_size_bytes(context_->resources.measure_free_memory_bytes());
+        responder.reply(memory);
       });
   node.router->add_handler<proto::ListComputesRequest>(
       [this](const rpc::Responder& responder, proto::ListComputesRequest&& request, std::string_view) {
@@ -465,6 +487,8 @@ Task<> AgentService::run_housekeeping() {
       return true;
     });
     context_->monitor.expire_entries();
+    // A hung disk also blocks run_disk_checks.
+    if (const Status status = disk_monitor_->check_health(); !status.ok()) update_disk_status(status);
     const proto::ComputeList list = list_computes(TimelineId());
     const auto replica_count = std::ranges::count_if(list.computes(), &proto::ComputeInfo::is_replica);
     get_gauge("replica").Set(static_cast<double>(replica_count));
@@ -475,9 +499,8 @@ Task<> AgentService::run_housekeeping() {
 
 uint64_t AgentService::get_private_memory_limit(TimelineId timeline) const {
   const catalog::TenantPtr tenant = context_->node.catalog->find_tenant(timeline);
-  const auto size_bytes = tenant ? catalog::find_non_buffer_memory_bytes(*tenant) : std::nullopt;
-  // The margin lets one backend end before the control group's limit ends the whole compute.
-  return size_bytes ? *size_bytes / 4 * 3 : options_.private_memory_limit_bytes;
+  return get_private_memory_limit_bytes(tenant ? *tenant : proto::TenantRecord::default_instance(),
+                                        options_.private_memory_limit_bytes);
 }
 
 Task<> AgentService::run_memory_checks() {
@@ -496,8 +519,44 @@ Task<> AgentService::run_memory_checks() {
       if (count == 0) continue;
       spdlog::warn("terminated {} backends of timeline {}, whose private memory exceeds limit_bytes={}",
                    count, timeline, limit_bytes);
+      context_->node.events->record_event(
+          timeline, "memory_limit",
+          fmt::format("terminated {} backends, because the compute's private memory exceeded {} MiB", count,
+                      limit_bytes / kMiB),
+          Term(compute.term()));
     }
   }
+}
+
+Task<> AgentService::run_shortage_checks() {
+  for (; !context_->is_stopping; co_await sleep_for(kShortageCheckInterval)) {
+    const bool was_short = context_->resources.had_memory_shortage();
+    if (!context_->resources.detect_memory_shortage()) continue;
+    if (!was_short)
+      spdlog::warn("less than min_free_memory={} MiB is available", options_.min_free_memory_bytes / kMiB);
+    co_await relieve_memory_shortage();
+  }
+}
+
+/// Stops all spares, or else moves the largest primary that another agent has room for.
+Task<> AgentService::relieve_memory_shortage() {
+  bool had_spare = false;
+  std::multimap<uint64_t, std::weak_ptr<const Primary>, std::greater<>> primaries_by_size;
+  for (const auto& [timeline, supervisor] : supervisors_) {
+    had_spare |= supervisor->stop_spares();
+    if (const auto primary = supervisor->get_primary())
+      primaries_by_size.emplace(primary->get_compute()->get_shared_buffers_bytes(), primary);
+  }
+  // A sole primary would cause the same shortage on its next machine.
+  if (had_spare || primaries_by_size.size() < 2) co_return;
+  for (const auto& [size_bytes, weak_primary] : primaries_by_size) {
+    const std::shared_ptr<const Primary> primary = weak_primary.lock();
+    if (!primary || !primary->is_serving()) continue;
+    if (co_await move_primary_to_free_memory(&context_->node, primary,
+                                             context_->node.get_id() + " is short of memory"))
+      co_return;
+  }
+  co_await sleep_for(kHousekeepingInterval);
 }
 
 Task<> AgentService::run_disk_checks() {
@@ -507,6 +566,7 @@ Task<> AgentService::run_disk_checks() {
     Status status = co_await run_blocking(context_->node.blocking_executor, [&] {
       return check_disk(context_->node.data_directory, required_bytes);
     });
+    status.Update(disk_monitor_->check_health());
     // One error is ignored: a query that fills the disk with temporary files fails and removes them.
     const bool had_failed = std::exchange(has_failed, !status.ok());
     if (status.ok() || had_failed) update_disk_status(std::move(status));

@@ -22,7 +22,8 @@ constexpr size_t kMaxErrorBytes = 1024;
 /// Overrides every tenant setting that could disturb or subvert the session.
 constexpr std::string_view kSessionOptions =
     "-c search_path=pg_catalog,pg_temp -c statement_timeout=0 -c transaction_timeout=0 -c lock_timeout=1s "
-    "-c idle_session_timeout=0 -c default_transaction_read_only=off -c log_statement=none "
+    "-c idle_session_timeout=0 -c default_transaction_read_only=off -c log_statement=none -c "
+    "pgaudit.log=none "
     "-c default_transaction_isolation=read\\ committed -c log_min_duration_statement=-1 -c jit=off "
     "-c log_min_error_statement=panic -c event_triggers=off -c bytea_output=hex -c "
     "client_min_messages=warning "

@@ -27,6 +27,10 @@ constexpr Duration kBalancingRetryDelay = 30s;
 /// Nothing repeats the start of a suspended tenant without a client, so its error may be outdated.
 constexpr Duration kStartErrorLifetime = 30s;
 constexpr Duration kEnvironmentCheckInterval = 500ms;
+constexpr Duration kCrashWindow = 1min;
+constexpr size_t kMaxLocalRestartCount = 3;
+/// Below that of every swap, and above those of replicas and trials of settings.
+constexpr double kResumePriority = -0.25;
 
 void count_term_end(const char* outcome) {
   metrics::get_counter("baton_agent_terms_total", "Terms of this agent that have ended",
@@ -174,6 +178,11 @@ Status TenantSupervisor::keep_spare(const std::string& warm_cache_plan) {
   return standby_->renew(tenant_, warm_cache_plan);
 }
 
+bool TenantSupervisor::stop_spares() {
+  const bool had_local_spare = running_ && running_->take_spare();
+  return (standby_ && standby_->take_spare()) || had_local_spare;
+}
+
 Status TenantSupervisor::check_options_applied(const proto::CheckOptionsAppliedRequest& request) const {
   if (tenant_->options_version() < request.options_version()) {
     const bool has_compute = starting_ || running_ || !replicas_.empty();
@@ -231,7 +240,7 @@ void TenantSupervisor::reconcile() {
   if (starting_) collect_starting_primary();
   if (running_) collect_running_primary();
   if (consensus::find_ready_writer(get_view()) != nullptr) start_error_time_.reset();
-  if (context_.is_stopping) return;
+  if (context_.is_stopping || is_moving_after_crash_) return;
   if (running_ || !replicas_.empty() || !environment_->get_error().ok()) start_environment_watch();
   if (should_hand_over() && !std::exchange(is_draining_, true)) {
     spawn(context_.node.executor, drain_primary(shared_from_this()));
@@ -291,7 +300,7 @@ void TenantSupervisor::collect_running_primary() {
   const std::optional<Status> cause = running_->get_end_cause();
   if (!cause) return;
   spdlog::info("{}: term {} ended: {}", tenant_->name(), term, cause->ok() ? "suspended" : cause->message());
-  if (!cause->ok() && !absl::IsAborted(*cause)) crashed_term_ = term;
+  if (!cause->ok() && !absl::IsAborted(*cause)) handle_crash(term, *cause);
   count_term_end(cause->ok() ? "suspended" : (crashed_term_ == term ? "crashed" : "fenced"));
   context_.node.events->record_event(timeline_, cause->ok() ? "suspension" : "term_end",
                                      cause->ok() ? "no client was connected" : std::string(cause->message()),
@@ -301,9 +310,38 @@ void TenantSupervisor::collect_running_primary() {
   spare_ = std::exchange(running_, nullptr)->take_spare();
 }
 
+void TenantSupervisor::handle_crash(Term term, const Status& cause) {
+  crashed_term_ = term;
+  std::erase_if(crash_times_, [](TimePoint time) { return time + kCrashWindow < Clock::now(); });
+  crash_times_.push_back(Clock::now());
+  const ResourcePool& resources = context_.resources;
+  const bool lacks_memory =
+      resources.had_memory_shortage() || (resources.is_overcommitted() && crash_times_.size() > 1);
+  if (!lacks_memory && crash_times_.size() <= kMaxLocalRestartCount) return;
+  const std::string reason =
+      fmt::format("{}, and {} {}", cause.message(), context_.node.get_id(),
+                  lacks_memory ? "is short of memory" : "has restarted the tenant repeatedly");
+  is_moving_after_crash_ = true;
+  spawn(context_.node.executor,
+        move_after_crash(shared_from_this(),
+                         move_crashed_primary(&context_.node, tenant_, term,
+                                              running_->get_compute()->get_shared_buffers_bytes(), reason)));
+}
+
+Task<> TenantSupervisor::move_after_crash(std::shared_ptr<TenantSupervisor> self, Task<> move) {
+  co_await std::move(move);
+  self->is_moving_after_crash_ = false;
+  self->schedule_reconcile();
+}
+
 void TenantSupervisor::launch_primary(consensus::SwapPolicy::Decision decision) {
-  Primary::Parameters parameters{
-      .decision = std::move(decision), .priority = wal_bytes_per_second_, .environment = environment_};
+  const proto::Writer* writer = consensus::find_latest_writer(get_view());
+  const bool is_resume = writer == nullptr || writer->phase() == proto::Writer::NONE ||
+                         writer->phase() == proto::Writer::SUSPENDED;
+  Primary::Parameters parameters{.decision = std::move(decision),
+                                 .priority = is_resume ? kResumePriority : wal_bytes_per_second_,
+                                 .is_resume = is_resume,
+                                 .environment = environment_};
   parameters.spare = running_ ? running_->take_spare() : spare_;
   if (!parameters.spare && standby_) parameters.spare = standby_->take_spare();
   if (running_) parameters.replaced_buffers_bytes = running_->get_compute()->get_shared_buffers_bytes();

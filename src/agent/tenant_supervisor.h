@@ -38,8 +38,15 @@ class TenantSupervisor : public std::enable_shared_from_this<TenantSupervisor> {
                                               consensus::DrainOptions drain);
   Task<proto::TermEnd> wait_for_term_end(Term term);
   Status keep_spare(const std::string& warm_cache_plan);
+  /// Returns whether there was a spare.
+  bool stop_spares();
   /// Returns the error of a recent start, unless some agent's primary has been ready since.
   [[nodiscard]] Status get_recent_start_error() const;
+  /// A login that cannot read the roles requests no start, so its `error` is reported as that of one.
+  void record_login_error(Status error) {
+    last_start_error_ = std::move(error);
+    start_error_time_ = Clock::now();
+  }
   [[nodiscard]] Status check_options_applied(const proto::CheckOptionsAppliedRequest& request) const;
 
   void list_computes(proto::ComputeList& list) const;
@@ -55,6 +62,9 @@ class TenantSupervisor : public std::enable_shared_from_this<TenantSupervisor> {
   void reconcile();
   void collect_starting_primary();
   void collect_running_primary();
+  /// Starts to move the tenant if a further crash on this machine is likely.
+  void handle_crash(Term term, const Status& cause);
+  static Task<> move_after_crash(std::shared_ptr<TenantSupervisor> self, Task<> move);
   void launch_primary(consensus::SwapPolicy::Decision decision);
   void request_replacement(Term term, const std::string& reason, consensus::DrainOptions drain);
   void request_restart(Term term);
@@ -94,6 +104,10 @@ class TenantSupervisor : public std::enable_shared_from_this<TenantSupervisor> {
   Term ended_term_;
   /// The highest of those terms whose compute failed by itself.
   Term crashed_term_;
+  /// Those of the last minute.
+  std::vector<TimePoint> crash_times_;
+  /// While it is set, this agent leaves the election to a successor.
+  bool is_moving_after_crash_ = false;
   Status last_start_error_;
   uint64_t start_error_count_ = 0;
   /// Set if no primary has been ready since the last start failed.

@@ -12,6 +12,7 @@
 #include <thread>
 
 #include "catalog/lineage.h"
+#include "common/crypto.h"
 
 namespace baton::catalog {
 namespace {
@@ -19,6 +20,9 @@ namespace {
 using google::protobuf::util::MessageDifferencer;
 
 constexpr Duration kReconnectDelay = 100ms;
+/// With 10,000 tenants, the jitter grows from 2.5 s to 20 s.
+constexpr size_t kTenantsPerJitterMs = 4;
+constexpr int kMaxDoublingCount = 3;
 constexpr Duration kWatchTimeout = 50ms;
 constexpr Duration kVerificationInterval = 3s;
 /// After saving the cache file, the next save waits this many times as long as that one took.
@@ -283,18 +287,29 @@ struct CatalogCache::Implementation {
   /// Every watch starts from a full read, which covers compaction and a restored etcd alike.
   void follow_etcd() {
     StatusCode reported_code = StatusCode::kOk;
+    int failure_count = 0;
     do {
       Status status = refresh();
       if (status.ok()) {
         if (std::exchange(reported_code, StatusCode::kOk) != StatusCode::kOk)
           spdlog::info("the catalog is current");
+        failure_count = 0;
         status = watch_changes();
       }
       is_synchronized = false;
       if (std::exchange(reported_code, status.code()) != status.code() && !status.ok()) {
         spdlog::warn("using the cached catalog: {}", status);
       }
-    } while (wait_for_delay(kReconnectDelay));
+    } while (wait_for_delay(choose_reconnect_delay(failure_count++)));
+  }
+
+  /// All nodes lose their watches at once. The delay spreads their reloads in proportion to the cost for
+  /// etcd.
+  [[nodiscard]] Duration choose_reconnect_delay(int failure_count) const {
+    const std::shared_lock lock(records_mutex);
+    const uint64_t max_jitter_ms = (tenants_by_name.size() / kTenantsPerJitterMs)
+                                   << std::min(failure_count, kMaxDoublingCount);
+    return kReconnectDelay + std::chrono::milliseconds(generate_random_id() % (max_jitter_ms + 1));
   }
 
   /// follow_etcd reports the errors.

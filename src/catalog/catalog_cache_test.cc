@@ -293,5 +293,30 @@ TEST_F(CatalogCacheTest, LostEtcdDataIsNoDeletion) {
   EXPECT_TRUE(cache_->find_tenant("main"));
 }
 
+TEST_F(CatalogCacheTest, RangeOfSeveralPagesIsReadAtOneRevision) {
+  start_members(1);
+  constexpr int kWriterCount = 25;
+  constexpr int kKeyCount = 2000;
+  std::vector<std::jthread> writers(kWriterCount);
+  for (int first_index = 0; first_index < kWriterCount; ++first_index) {
+    writers[first_index] = std::jthread([this, first_index] {
+      for (int index = first_index; index < kKeyCount; index += kWriterCount)
+        EXPECT_TRUE(wait_until([&] { return etcd_->put(fmt::format("/range/{:04}", index), "").ok(); }));
+    });
+  }
+  writers.clear();
+  const std::jthread updater([&](const std::stop_token& token) {
+    while (!token.stop_requested()) etcd_->put("/range/1999", "").IgnoreError();
+  });
+
+  StatusOr<KeyRange> range;
+  ASSERT_TRUE(wait_until([&] { return (range = etcd_->get_prefix("/range/")).ok(); }));
+
+  ASSERT_EQ(range->entries.size(), kKeyCount);
+  for (int index = 0; index < kKeyCount; ++index)
+    ASSERT_EQ(range->entries[index].key, fmt::format("/range/{:04}", index));
+  EXPECT_LE(range->entries.back().revision, range->revision);
+}
+
 }  // namespace
 }  // namespace baton::catalog

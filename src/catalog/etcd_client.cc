@@ -7,6 +7,7 @@
 
 #include "catalog/lineage.h"
 #include "catalog/records.h"
+#include "catalog/token_key.h"
 
 namespace baton::catalog {
 namespace {
@@ -64,6 +65,16 @@ Json compare_revision(const std::string& key, int64_t revision) {
   Json comparison = select_key(key);
   comparison.update({{"target", "MOD"}, {"result", "EQUAL"}, {"mod_revision", revision}});
   return comparison;
+}
+
+Json make_write_request(const std::string& key, const std::optional<std::string>& value) {
+  Json operation = select_key(key);
+  if (value) operation["value"] = absl::Base64Escape(*value);
+  return {{value ? "request_put" : "request_delete_range", operation}};
+}
+
+bool is_tenant_key(const std::string& key) {
+  return key.starts_with(kTenantPrefix) || key.starts_with(kDeletionPrefix) || key.starts_with(kTokenPrefix);
 }
 
 bool is_compaction_error(const Status& status) {
@@ -156,6 +167,22 @@ struct EtcdClient::Implementation {
     return parse_range(*reply);
   }
 
+  /// Reads all pages at `revision`, or with 0 at that of the first page.
+  StatusOr<KeyRange> read_pages(const std::string& prefix, int64_t revision) {
+    constexpr size_t kPageKeyCount = 1000;
+    Json request = select_prefix(prefix);
+    request["limit"] = kPageKeyCount;
+    ASSIGN_OR_RETURN(KeyRange range, read_at_revision(request, revision));
+    for (size_t key_count = range.entries.size(); key_count == kPageKeyCount;) {
+      request["key"] = absl::Base64Escape(range.entries.back().key + '\0');
+      ASSIGN_OR_RETURN(KeyRange page, read_at_revision(request, revision != 0 ? revision : range.revision));
+      key_count = page.entries.size();
+      std::ranges::move(page.entries, std::back_inserter(range.entries));
+    }
+    range.key_count = range.entries.size();
+    return range;
+  }
+
   StatusOr<std::vector<Json>> list_space_alarms() {
     ASSIGN_OR_RETURN(const Json reply, call("maintenance/alarm", {{"action", "GET"}}));
     std::vector<Json> alarms;
@@ -195,11 +222,9 @@ struct EtcdClient::Implementation {
   /// Stores `value` under `key`, or deletes the key without one.
   StatusOr<int64_t> write(const std::string& key, const std::optional<std::string>& value,
                           std::optional<int64_t> expected_revision, const std::optional<KeyValue>& guard) {
-    Json operation = select_key(key);
-    if (value) operation["value"] = absl::Base64Escape(*value);
     Json transaction;
-    transaction["success"][0][value ? "request_put" : "request_delete_range"] = operation;
-    const bool changes_tenant = key.starts_with(kTenantPrefix) || key.starts_with(kDeletionPrefix);
+    transaction["success"][0] = make_write_request(key, value);
+    const bool changes_tenant = is_tenant_key(key);
     if (changes_tenant || key.starts_with(kCatalogPrefix))
       transaction["success"][1]["request_put"] = select_key(kLastChangeKey);
     if (expected_revision) transaction["compare"].push_back(compare_revision(key, *expected_revision));
@@ -236,6 +261,11 @@ StatusOr<std::optional<KeyValue>> EtcdClient::get(const std::string& key) {
 }
 
 StatusOr<KeyRange> EtcdClient::get_prefix(const std::string& prefix, int64_t min_revision) {
+  if (min_revision == 0) {
+    StatusOr<KeyRange> range = implementation_->read_pages(prefix, 0);
+    // A compaction between two pages is rare, so one repetition suffices.
+    return absl::IsOutOfRange(range.status()) ? implementation_->read_pages(prefix, 0) : std::move(range);
+  }
   Json request = select_prefix(prefix);
   request["min_mod_revision"] = min_revision;
   ASSIGN_OR_RETURN(const Json reply, implementation_->call("kv/range", request));
@@ -243,7 +273,7 @@ StatusOr<KeyRange> EtcdClient::get_prefix(const std::string& prefix, int64_t min
 }
 
 StatusOr<KeyRange> EtcdClient::get_prefix_at_revision(const std::string& prefix, int64_t revision) {
-  return implementation_->read_at_revision(select_prefix(prefix), revision);
+  return implementation_->read_pages(prefix, revision);
 }
 
 StatusOr<size_t> EtcdClient::count_keys(const std::string& prefix, int64_t revision) {
@@ -261,6 +291,26 @@ StatusOr<int64_t> EtcdClient::put(const std::string& key, const std::string& val
 
 Status EtcdClient::remove(const std::string& key, std::optional<int64_t> expected_revision) {
   return implementation_->write(key, std::nullopt, expected_revision, std::nullopt).status();
+}
+
+Status EtcdClient::commit_writes(const std::vector<ConditionalWrite>& writes) {
+  Json transaction;
+  bool changes_tenant = false;
+  bool changes_catalog = false;
+  for (const auto& [key, value, expected_revision] : writes) {
+    transaction["success"].push_back(make_write_request(key, value));
+    if (expected_revision) transaction["compare"].push_back(compare_revision(key, *expected_revision));
+    changes_tenant |= is_tenant_key(key);
+    changes_catalog |= key.starts_with(kCatalogPrefix);
+  }
+  if (changes_tenant || changes_catalog)
+    transaction["success"].push_back(make_write_request(kLastChangeKey, ""));
+  Status attempt_error;
+  ASSIGN_OR_RETURN(const Json reply, changes_tenant
+                                         ? implementation_->commit_tenant_change(transaction, attempt_error)
+                                         : implementation_->call("kv/txn", transaction));
+  if (get_member(reply, "succeeded") == true) return OkStatus();
+  return make_error(StatusCode::kAborted, "cannot write {}: a revision has changed", writes.front().key);
 }
 
 bool EtcdClient::has_empty_member() { return implementation_->call(kEmptyMemberPath, Json::object()).ok(); }

@@ -13,7 +13,7 @@
 
 namespace baton::catalog {
 
-/// Below /v3/, on a member of several that has no log; see cli/etcd_first_start.h.
+/// Below /v3/, on a member of several that has no log; see etcd/first_start.h.
 inline constexpr std::string_view kEmptyMemberPath = "baton/empty";
 inline constexpr std::string_view kFirstStartPath = "baton/first-start";
 /// For ClusterSecret::derive_secret.
@@ -37,6 +37,14 @@ struct KeyRange {
 struct WatchEvent {
   KeyValue entry;
   bool is_deleted = false;
+};
+
+struct ConditionalWrite {
+  std::string key;
+  /// Without a value, the key is deleted.
+  std::optional<std::string> value;
+  /// 0: the key must not exist.
+  std::optional<int64_t> expected_revision;
 };
 
 /// A client of etcd's v3 JSON gateway. Methods block, are thread-safe and try each endpoint within
@@ -65,6 +73,9 @@ class EtcdClient {
                         std::optional<int64_t> expected_revision = std::nullopt,
                         const std::optional<KeyValue>& guard = std::nullopt);
   Status remove(const std::string& key, std::optional<int64_t> expected_revision = std::nullopt);
+  /// Applies all `writes` atomically, or returns Aborted. The caller must read the keys after any error,
+  /// because the conflict may be with an earlier attempt of this call.
+  Status commit_writes(const std::vector<ConditionalWrite>& writes);
 
   /// Returns whether a member reports that it has no log.
   bool has_empty_member();

@@ -7,12 +7,16 @@
 #include <algorithm>
 #include <array>
 
+#include "catalog/extensions.h"
+
 namespace baton::catalog {
 namespace {
 
 constexpr size_t kMaxNameLength = 127;
 constexpr size_t kMaxValueLength = 4096;
 constexpr int kMinConnectionCount = 5;
+/// pg_cron's launcher and the default of cron.max_running_jobs.
+constexpr int kCronWorkerCount = 1 + 5;
 constexpr const char* kPreloadParameter = "shared_preload_libraries";
 
 struct Refusal {
@@ -42,6 +46,9 @@ constexpr std::array kRefusals = {
     Refusal{"logging_collector", kSetByAgent},
     Refusal{"log_destination", kSetByAgent},
     Refusal{"baton.configuration_version", kSetByAgent},
+    Refusal{"baton.reserved_disk", kSetByAgent},
+    Refusal{"baton.max_idle_memory", kSetByAgent},
+    Refusal{"baton.xid_stop_margin", kSetByAgent},
     Refusal{"ssl*", "proxies terminate TLS"},
     Refusal{"baton.tenant", kSetByProxy},
     Refusal{"baton.proxy_token", kSetByProxy},
@@ -170,6 +177,13 @@ Parameters get_effective_parameters(const proto::TenantRecord& tenant) {
     // The default, those workers and their launcher.
     parameters["max_worker_processes"] = "22";
     parameters["wal_retrieve_retry_interval"] = "1s";
+  }
+  if (preloads_library(tenant, "pg_cron")) {
+    parameters[kCronDatabaseParameter] = tenant.name();
+    // A compute accepts connections only from proxies.
+    parameters["cron.use_background_workers"] = "on";
+    std::string& worker_count = parameters["max_worker_processes"];
+    worker_count = std::to_string(std::stoi(worker_count) + kCronWorkerCount);
   }
   for (const auto& [name, value] : tenant.settings()) parameters[absl::AsciiStrToLower(name)] = value;
   for (const auto& [name, value] : get_fixed_parameters()) parameters[name] = value;

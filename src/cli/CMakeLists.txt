@@ -1,5 +1,5 @@
-set(roles baton_agent baton_blob baton_controller baton_keeper baton_pageserver baton_proxy)
-baton_add_library(cli DEPENDS ${roles} baton_log_client baton_node baton_cluster_status baton_wal libpq nlohmann_json::nlohmann_json)
+set(roles baton_agent baton_blob baton_controller baton_etcd baton_keeper baton_pageserver baton_proxy)
+baton_add_library(cli DEPENDS ${roles} baton_importer baton_log_client baton_node baton_cluster_status baton_wal libpq nlohmann_json::nlohmann_json)
 
 add_library(baton_main OBJECT main.cc)
 target_link_libraries(baton_main PUBLIC baton_cli)

@@ -52,6 +52,9 @@ class ClusterClient {
   StatusOr<proto::NodeAddress> select_live_node(const std::vector<proto::NodeRecord>& nodes,
                                                 std::string_view description);
 
+  /// Tries the node that the previous command used first, which saves a connection to etcd.
+  StatusOr<std::string> find_live_address(const std::string& role);
+
   /// Sends `request` to a running node of `role`.
   template <class Reply, class Request>
   StatusOr<Reply> call_role(const std::string& role, const Request& request, Duration timeout) {
@@ -70,8 +73,6 @@ class ClusterClient {
   explicit ClusterClient(const rpc::ClusterSecret& secret)
       : secret_(secret), client_(context_.get_executor(), secret.get_cluster_credential()) {}
 
-  /// Tries the node that the previous command used first, which saves a connection to etcd.
-  StatusOr<std::string> find_live_address(const std::string& role);
   StatusOr<proto::CatalogSnapshot> load_catalog();
   /// Returns at least the records whose keys have `prefix`. Reading thousands would dominate a command.
   StatusOr<proto::CatalogSnapshot> read_records(const std::string& prefix);

@@ -5,7 +5,7 @@
 #include <functional>
 #include <string>
 
-#include "cli/cluster_client.h"
+#include "cli/api_client.h"
 #include "cli/local_cluster.h"
 #include "cluster_status/node_reports.h"
 #include "common/status.h"
@@ -35,6 +35,15 @@ class CommandLine {
       return action(*cluster);
     });
   }
+
+  /// Adds a command that also works with only $BATON_URL and $BATON_TOKEN.
+  CLI::App* add_api_command(CLI::App& parent, const std::string& name, const std::string& description,
+                            std::function<Status(ApiClient&)> action) {
+    return add_command(parent, name, description, [this, action = std::move(action)]() -> Status {
+      ASSIGN_OR_RETURN(ApiClient api, ApiClient::open(directory));
+      return action(api);
+    });
+  }
 };
 
 /// Adds a command that only groups subcommands.
@@ -51,6 +60,7 @@ void add_creation_options(CLI::App* command, proto::TenantOptions& options, uint
 /// Returns what `baton status --json` prints.
 cluster_status::Json make_status_document(ClusterClient& cluster);
 
+void add_api_commands(CLI::App& app, CommandLine& command_line);
 void add_cluster_commands(CLI::App& app, CommandLine& command_line);
 void add_credentials_command(CLI::App& app, CommandLine& command_line);
 void add_rotation_commands(CLI::App& app, CommandLine& command_line);
@@ -67,6 +77,7 @@ void add_logs_command(CLI::App& tenant, CommandLine& command_line);
 void add_monitoring_commands(CLI::App& app, CLI::App& tenant, CommandLine& command_line);
 void add_recovery_commands(CLI::App& app, CLI::App& tenant, CommandLine& command_line);
 void add_demo_command(CLI::App& app, CommandLine& command_line);
+void add_backup_commands(CLI::App& app, CommandLine& command_line);
 void add_blob_commands(CLI::App& app, CommandLine& command_line);
 
 }  // namespace baton::cli

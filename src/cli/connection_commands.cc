@@ -1,5 +1,4 @@
 #include <cstdlib>
-#include <map>
 
 #include "cli/commands.h"
 #include "cli/tenant_access.h"
@@ -7,11 +6,7 @@
 namespace baton::cli {
 namespace {
 
-const std::map<std::string, UrlFormat> kUrlFormats = {{"plain", UrlFormat::kPlain},
-                                                      {"libpq", UrlFormat::kLibpq},
-                                                      {"rails", UrlFormat::kRails},
-                                                      {"jdbc", UrlFormat::kJdbc},
-                                                      {"list", UrlFormat::kList}};
+using tenant_client::kUrlFormats;
 
 struct Options {
   std::string name;
@@ -19,10 +14,22 @@ struct Options {
   std::string format = "plain";
 };
 
-Status print_url(ClusterClient& cluster, const Options& options) {
-  ASSIGN_OR_RETURN(const auto tenant, cluster.find_tenant(options.name));
-  ASSIGN_OR_RETURN(const std::string url,
-                   format_tenant_url(cluster, tenant, options.url, kUrlFormats.at(options.format)));
+/// With a cluster directory, it needs no controller.
+StatusOr<std::string> get_url(ApiClient& api, const Options& options) {
+  if (ClusterClient* cluster = api.get_cluster()) {
+    ASSIGN_OR_RETURN(const auto tenant, cluster->find_tenant(options.name));
+    ASSIGN_OR_RETURN(const auto nodes, cluster->list_nodes());
+    return format_tenant_url(nodes, tenant, options.url, kUrlFormats.at(options.format));
+  }
+  const Json arguments = {
+      {"admin", options.url.is_admin}, {"replica", options.url.is_replica}, {"format", options.format}};
+  ASSIGN_OR_RETURN(const Json result,
+                   api.send_request("GET", make_tenant_path(options.name, "/url"), arguments));
+  return result.value("url", "");
+}
+
+Status print_url(ApiClient& api, const Options& options) {
+  ASSIGN_OR_RETURN(const std::string url, get_url(api, options));
   fmt::print("{}\n", url);
   return OkStatus();
 }
@@ -56,12 +63,13 @@ void add_url_options(CLI::App* command, Options& options) {
 
 void add_connection_commands(CLI::App& app, CLI::App& tenant, CommandLine& command_line) {
   const auto options = std::make_shared<Options>();
-  CLI::App* url = command_line.add_cluster_command(
-      tenant, "url", "Print a tenant's connection URL",
-      [options](ClusterClient& cluster) { return print_url(cluster, *options); });
+  CLI::App* url =
+      command_line.add_api_command(tenant, "url", "Print a tenant's connection URL",
+                                   [options](ApiClient& api) { return print_url(api, *options); });
   add_url_options(url, *options);
-  url->add_option("--format", options->format,
-                  "libpq, rails and jdbc add timeouts that skip a dead proxy; list prints one URL per proxy")
+  url->add_option(
+         "--format", options->format,
+         "libpq, rails and jdbc add timeouts that skip a dead proxy; node and list print one URL per proxy")
       ->check(CLI::IsMember(kUrlFormats));
   CLI::App* psql = command_line.add_cluster_command(
       app, "psql", "Open psql on a tenant; further arguments go to psql",

@@ -1,16 +1,19 @@
 #include <thread>
 
 #include "cli/commands.h"
-#include "cli/import_contents.h"
-#include "cli/import_schema.h"
-#include "cli/import_stream.h"
-#include "cli/import_views.h"
-#include "cli/interruption.h"
 #include "cli/tenant_access.h"
-#include "cli/write_block.h"
+#include "importer/contents.h"
+#include "importer/extensions.h"
+#include "importer/schema.h"
+#include "importer/stream.h"
+#include "importer/views.h"
+#include "importer/write_block.h"
+#include "sql_client/interruption.h"
 
 namespace baton::cli {
 namespace {
+
+using namespace importer;
 
 struct CutoverOptions {
   std::string name;
@@ -95,6 +98,7 @@ Status copy_final_state(const ImportStream& stream, const WriteBlock& block, Sch
   ASSIGN_OR_RETURN(const std::string query, run_query(stream.source_url, kSequenceQuery));
   ASSIGN_OR_RETURN(const std::string statement, run_query(stream.source_url, query));
   RETURN_IF_ERROR(add_context(run_query(stream.tenant_url, statement).status(), "cannot copy the sequences"));
+  RETURN_IF_ERROR(rename_job_database(stream.source_url, stream.tenant_url));
   // A materialized view can read a sequence.
   ASSIGN_OR_RETURN(const std::string view_names, read_populated_views(stream.source_url));
   ASSIGN_OR_RETURN(const std::string refresh_url, make_refresh_url(stream.tenant_url, stream.source_url));
@@ -153,6 +157,7 @@ Status cut_over(ClusterClient& cluster, const CutoverOptions& options) {
   const Duration pause = Clock::now() - start_time;
   fmt::print(stderr, "tenant {} has all data, {} ms after writes stopped: point the clients at it\n",
              options.name, to_milliseconds(pause));
+  print_job_hint(tenant);
   return clean_up_source(stream, block);
 }
 

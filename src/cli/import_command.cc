@@ -12,18 +12,21 @@
 #include <thread>
 
 #include "cli/commands.h"
-#include "cli/import_contents.h"
-#include "cli/import_roles.h"
-#include "cli/import_stream.h"
-#include "cli/import_views.h"
-#include "cli/interruption.h"
 #include "cli/tenant_access.h"
 #include "common/crypto.h"
 #include "common/file.h"
+#include "importer/contents.h"
+#include "importer/extensions.h"
+#include "importer/roles.h"
+#include "importer/stream.h"
+#include "importer/views.h"
 #include "protocol/controller.pb.h"
+#include "sql_client/interruption.h"
 
 namespace baton::cli {
 namespace {
+
+using namespace importer;
 
 struct ImportOptions {
   std::string name;
@@ -122,18 +125,6 @@ Status recreate_database(const std::string& url, const std::string& name, const 
                               "cannot use the source's locale (install it on the agents' machines, or accept "
                               "another sort order with --ignore-locale)"));
   return run_query(url, "CREATE EXTENSION baton").status();
-}
-
-Status check_extensions(const std::string& source_url, const std::string& tenant_url) {
-  ASSIGN_OR_RETURN(const std::string names,
-                   run_query(source_url, "SELECT coalesce(array_agg(extname), '{}') FROM pg_extension"));
-  ASSIGN_OR_RETURN(const std::string missing_names,
-                   run_query(tenant_url,
-                             "SELECT string_agg(extension, ', ') FROM unnest($1::name[]) AS extension "
-                             "WHERE extension NOT IN (SELECT name FROM pg_available_extensions)",
-                             {names}));
-  if (missing_names.empty()) return OkStatus();
-  return make_error(StatusCode::kFailedPrecondition, "the agents lack these extensions: {}", missing_names);
 }
 
 /// A dump and a subscription pass money values as text, whose format and scale depend on lc_monetary.
@@ -274,7 +265,18 @@ Status copy_database(ClusterClient& cluster, const proto::TenantRecord& tenant, 
     ASSIGN_OR_RETURN(generated_digests, read_generated_digests(options.source_url, snapshot.name));
   }
   snapshot.connection.reset();
+  // The restore records its dump as a source of missing tokens, although copy_tokens() has copied them.
+  const std::string source_rows = R"(baton.tokens WHERE token > E'\2' AND token < E'\3')";
+  std::string delete_new_sources;
+  if (has_tokens) {
+    ASSIGN_OR_RETURN(const std::string names,
+                     run_query(url, "SELECT quote_literal(ARRAY(SELECT token FROM " + source_rows + "))"));
+    delete_new_sources = fmt::format("DELETE FROM {} AND token <> ALL ({})", source_rows, names);
+  }
   RETURN_IF_ERROR(restore_dump(url, refresh_url, dump_directory, jobs));
+  if (has_tokens) RETURN_IF_ERROR(run_query(url, delete_new_sources).status());
+  RETURN_IF_ERROR(copy_extension_owners(options.source_url, url));
+  RETURN_IF_ERROR(rename_job_database(options.source_url, url));
   RETURN_IF_ERROR(check_generated_columns(url, generated_digests));
   RETURN_IF_ERROR(refresh_materialized_views(refresh_url, view_names));
   fmt::print(stderr, "analyzing\n");
@@ -298,7 +300,10 @@ Status create_copy(ClusterClient& cluster, const proto::CreateTenantRequest& cre
   ASSIGN_OR_RETURN(const auto tenant,
                    cluster.call_role<proto::TenantRecord>("controller", creation, kControllerTimeout));
   const Status status = run_interruptibly([&] { return copy_database(cluster, tenant, options, stream); });
-  if (status.ok()) return OkStatus();
+  if (status.ok()) {
+    if (!stream) print_job_hint(tenant);
+    return OkStatus();
+  }
   proto::DeleteTenantRequest deletion;
   deletion.set_name(tenant.name());
   deletion.set_expected_timeline(tenant.timeline());
@@ -322,6 +327,7 @@ Status import_tenant(ClusterClient& cluster, const ImportOptions& options) {
   creation.set_name(options.name);
   *creation.mutable_options() = options.tenant_options;
   creation.set_shard_count(options.shard_count);
+  RETURN_IF_ERROR(add_source_extensions(options.source_url, *creation.mutable_options()));
   if (options.follows_source) {
     RETURN_IF_ERROR(check_followable(options.source_url));
     (*creation.mutable_options()->mutable_settings())["wal_level"] = "logical";

@@ -27,9 +27,11 @@ int run_command(int argument_count, char** arguments) {
   add_export_wal_command(tenant, command_line);
   add_import_command(tenant, command_line);
   add_cutover_command(tenant, command_line);
+  add_api_commands(app, command_line);
   add_node_commands(app, command_line);
   add_monitoring_commands(app, tenant, command_line);
   add_recovery_commands(app, tenant, command_line);
+  add_backup_commands(app, command_line);
   add_demo_command(app, command_line);
   add_blob_commands(app, command_line);
   add_credentials_command(app, command_line);

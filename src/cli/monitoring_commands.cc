@@ -10,12 +10,19 @@ struct EventOptions {
   bool is_json = false;
 };
 
-Status print_events(ClusterClient& cluster, const EventOptions& options) {
-  ASSIGN_OR_RETURN(const auto tenant, cluster.find_tenant(options.name));
-  ASSIGN_OR_RETURN(const auto* catalog, cluster.get_catalog());
-  ASSIGN_OR_RETURN(const Json events,
-                   cluster.run(cluster_status::fetch_events(
-                       &cluster.get_client(), {catalog->nodes().begin(), catalog->nodes().end()}, tenant)));
+/// With a cluster directory, it needs no controller.
+StatusOr<Json> fetch_events(ApiClient& api, const std::string& name) {
+  if (ClusterClient* cluster = api.get_cluster()) {
+    ASSIGN_OR_RETURN(const auto tenant, cluster->find_tenant(name));
+    ASSIGN_OR_RETURN(const auto nodes, cluster->list_nodes());
+    return cluster->run(cluster_status::fetch_events(&cluster->get_client(), nodes, tenant));
+  }
+  ASSIGN_OR_RETURN(Json result, api.send_request("GET", make_tenant_path(name, "/events")));
+  return result["events"];
+}
+
+Status print_events(ApiClient& api, const EventOptions& options) {
+  ASSIGN_OR_RETURN(const Json events, fetch_events(api, options.name));
   options.is_json ? print_json(events) : print_table(events, {"time", "kind", "term", "node", "description"});
   return OkStatus();
 }
@@ -44,9 +51,9 @@ Status print_authority(ClusterClient& cluster) {
 
 void add_monitoring_commands(CLI::App& app, CLI::App& tenant, CommandLine& command_line) {
   const auto options = std::make_shared<EventOptions>();
-  CLI::App* events = command_line.add_cluster_command(
+  CLI::App* events = command_line.add_api_command(
       tenant, "events", "Show when and why a tenant was swapped, throttled or repaired",
-      [options](ClusterClient& cluster) { return print_events(cluster, *options); });
+      [options](ApiClient& api) { return print_events(api, *options); });
   events->add_option("NAME", options->name)->required();
   events->add_flag("--json", options->is_json, "Print JSON, with the phases of each swap");
   add_logs_command(tenant, command_line);

@@ -19,10 +19,11 @@ StatusOr<NodeProcess> find_local_node(const ClusterClient& cluster, const std::s
                     fmt::join(ids, ", "));
 }
 
-Status drain_node(ClusterClient& cluster, const proto::DrainNodeRequest& request) {
+Status drain_node(ClusterClient& cluster, proto::DrainNodeRequest request) {
   for (uint32_t reported_count = 0;; std::this_thread::sleep_for(200ms)) {
     ASSIGN_OR_RETURN(const auto progress,
                      cluster.call_role<proto::DrainProgress>("controller", request, 30s));
+    request.set_is_repetition(true);
     const uint32_t count = progress.remaining_tenant_count() + progress.remaining_session_count();
     if (request.cancel() || count == 0) return OkStatus();
     if (std::exchange(reported_count, count) != reported_count) {

@@ -2,7 +2,6 @@
 
 #include <absl/cleanup/cleanup.h>
 #include <absl/strings/numbers.h>
-#include <absl/time/time.h>
 
 #include "catalog/parameters.h"
 #include "cli/tenant_access.h"
@@ -57,20 +56,6 @@ StatusOr<std::string> run_local_query(const proto::TenantRecord& tenant, const s
 }
 
 }  // namespace
-
-StatusOr<int64_t> parse_absolute_time_us(const std::string& text) {
-  for (const char* separator : {" ", "%ET"}) {
-    for (const char* seconds : {":%E*S", ""}) {
-      for (const char* zone : {"%Ez", "UTC"}) {
-        absl::Time time;
-        if (absl::ParseTime(fmt::format("%E4Y-%m-%d{}%H:%M{} {}", separator, seconds, zone), text, &time,
-                            nullptr))
-          return absl::ToUnixMicros(time);
-      }
-    }
-  }
-  return absl::InvalidArgumentError("expected a time with a UTC offset, such as \"2027-01-31 14:05:00+01\"");
-}
 
 StatusOr<int64_t> parse_time_us(ClusterClient& cluster, const proto::TenantRecord& tenant,
                                 const std::string& text) {

@@ -6,9 +6,6 @@
 
 namespace baton::cli {
 
-/// Parses ISO 8601 with a UTC offset, whose meaning depends on no setting, and returns its Unix time.
-StatusOr<int64_t> parse_absolute_time_us(const std::string& text);
-
 /// Parses `text` as a PostgreSQL timestamptz in the time zone of `tenant`, and returns its Unix time. The
 /// tenant need not be running or intact.
 StatusOr<int64_t> parse_time_us(ClusterClient& cluster, const proto::TenantRecord& tenant,

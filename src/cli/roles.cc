@@ -4,8 +4,8 @@
 
 #include "agent/service.h"
 #include "blob/service.h"
-#include "cli/etcd_launcher.h"
 #include "controller/service.h"
+#include "etcd/launcher.h"
 #include "keeper/service.h"
 #include "node/node.h"
 #include "pageserver/service.h"
@@ -29,12 +29,12 @@ std::vector<std::string> list_roles() {
 }
 
 Status check_role_settings(const std::string& role, Settings settings) {
-  if (role == "etcd") return make_etcd_arguments(settings).status();
+  if (role == "etcd") return etcd_member::make_etcd_arguments(settings).status();
   return node::check_settings(role, kServiceFactories.at(role), std::move(settings));
 }
 
 Status run_role(const std::string& role, Settings settings) {
-  if (role == "etcd") return run_etcd(settings);
+  if (role == "etcd") return etcd_member::run_etcd(settings);
   return node::run_node(role, kServiceFactories.at(role), std::move(settings));
 }
 

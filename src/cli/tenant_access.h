@@ -1,37 +1,10 @@
 #pragma once
 
-#include <libpq-fe.h>
-
-#include <memory>
-#include <string>
-#include <vector>
-
 #include "cli/cluster_client.h"
 #include "cli/tenant_url.h"
+#include "sql_client/session.h"
 
 namespace baton::cli {
-
-inline std::filesystem::path get_postgres_bin_directory() { return get_install_directory() / "postgres/bin"; }
-
-using QueryResult = std::unique_ptr<PGresult, decltype(&PQclear)>;
-
-/// Runs one statement, and cancels it once check_interruption fails. Its errors are those of run_query.
-StatusOr<QueryResult> run_statement(PGconn* connection, const std::string& statement,
-                                    const std::vector<std::string>& parameters = {});
-
-using Session = std::shared_ptr<PGconn>;
-
-/// The session's search path is pg_catalog, so that a superuser runs no function that another role has
-/// defined.
-StatusOr<Session> open_session(const std::string& url, const char* application_name = nullptr);
-
-/// Runs one statement and returns the first value of its result. A connection failure is Unavailable; an SQL
-/// error is InvalidArgument.
-StatusOr<std::string> run_query(PGconn* connection, const std::string& statement,
-                                const std::vector<std::string>& parameters = {});
-/// The same in a new session.
-StatusOr<std::string> run_query(const std::string& url, const std::string& statement,
-                                const std::vector<std::string>& parameters = {});
 
 /// Returns once the tenant has committed a transaction through a proxy and its replicas accept connections.
 Status wait_until_serving(ClusterClient& cluster, const proto::TenantRecord& tenant);

@@ -1,25 +1,20 @@
 #include <absl/strings/ascii.h>
 #include <absl/strings/match.h>
+#include <absl/time/time.h>
+#include <google/protobuf/util/json_util.h>
 
-#include "catalog/candidates.h"
-#include "catalog/tenant_size.h"
+#include "catalog/timeline_records.h"
 #include "cli/commands.h"
-#include "cli/deleted_tenants.h"
 #include "cli/point_in_time.h"
-#include "cli/table.h"
 #include "cli/tenant_access.h"
-#include "consensus/swap_policy.h"
-#include "log_client/log_reader.h"
-#include "protocol/agent.pb.h"
-#include "protocol/controller.pb.h"
-#include "protocol/disaster_recovery.pb.h"
-#include "protocol/planned_swap.pb.h"
+#include "cluster_status/tenant_record.h"
+#include "tenant_client/absolute_time.h"
+#include "tenant_client/tenant_swap.h"
 
 namespace baton::cli {
 namespace {
 
-constexpr Duration kFlushTimeout = 1h;
-constexpr Duration kSwapTimeout = 30s;
+using cluster_status::describe_record;
 
 /// The arguments of all tenant commands; each command binds those it accepts.
 struct Arguments {
@@ -75,9 +70,36 @@ void add_tenant_options(CLI::App* command, proto::TenantOptions& options) {
   const auto parse_seconds = [](const std::string& flag, const std::string& text) {
     return std::chrono::ceil<std::chrono::seconds>(get_or_throw(flag, parse_duration(text))).count();
   };
+  command
+      ->add_option_function<std::string>(
+          "--project", [&options](const std::string& name) { options.set_project(name); },
+          "The project whose tokens reach the tenant")
+      ->type_name("NAME");
+  command->add_flag_function(
+      "--protect,!--no-protect", [&options](int64_t count) { options.set_is_protected(count > 0); },
+      "Refuse a deletion, a restore and a shorter retention");
+  command
+      ->add_option_function<std::string>(
+          "--expires",
+          [=, &options](const std::string& text) {
+            const int64_t seconds = parse_seconds("--expires", text);
+            options.set_expires_at_us(seconds == 0 ? 0 : get_unix_time_us() + seconds * 1'000'000);
+          },
+          "Delete the tenant after this time; 0 never does (default)")
+      ->type_name("DURATION");
   command->add_option_function<uint32_t>(
       "--replicas", [&options](uint32_t count) { options.set_replica_count(count); },
       "Number of read replicas");
+  command
+      ->add_option_function<std::vector<std::string>>(
+          "--extension",
+          [&options](const std::vector<std::string>& names) {
+            options.mutable_extensions()->Add(names.begin(), names.end());
+          },
+          "Prepare the tenant for CREATE EXTENSION, for example postgis, vector or pg_cron")
+      ->type_name("NAME")
+      ->delimiter(',')
+      ->allow_extra_args(false);
   command
       ->add_option_function<uint32_t>(
           "--cpu", [&options](uint32_t weight) { options.set_cpu_weight(weight); },
@@ -117,237 +139,215 @@ void add_tenant_options(CLI::App* command, proto::TenantOptions& options) {
       ->type_name("DURATION");
 }
 
-Status set_branch_point(ClusterClient& cluster, const std::string& text,
-                        proto::CreateTenantRequest& request) {
-  if (const auto lsn = parse_lsn(text); lsn.ok()) {
-    request.set_source_lsn(lsn->value);
-    return OkStatus();
-  }
-  StatusOr<int64_t> time_us = parse_absolute_time_us(text);
-  // A deleted tenant cannot be asked for its time zone, which ALTER DATABASE may have set.
-  if (!time_us.ok() && !request.is_undeletion()) {
-    ASSIGN_OR_RETURN(const proto::TenantRecord source, cluster.find_tenant(request.source_name()));
-    time_us = parse_time_us(cluster, source, text);
-  }
+/// Only a tenant knows its time zone, which ALTER DATABASE may have set. So a time needs a UTC offset without
+/// one.
+StatusOr<std::string> resolve_point(ApiClient& api, const std::string& name, const Arguments& arguments) {
+  std::string text = arguments.branch_point.value_or("");
+  ClusterClient* cluster = api.get_cluster();
+  if (cluster == nullptr || arguments.is_undeletion || parse_lsn(text).ok() ||
+      tenant_client::parse_absolute_time_us(text).ok())
+    return text;
+  ASSIGN_OR_RETURN(const proto::TenantRecord source, cluster->find_tenant(name));
+  const StatusOr<int64_t> time_us = parse_time_us(*cluster, source, text);
   RETURN_IF_ERROR(
       add_context(time_us.status(), fmt::format("cannot read --at {:?} as an LSN or a time", text)));
-  request.set_source_time_us(*time_us);
-  return OkStatus();
+  return absl::FormatTime("%E4Y-%m-%dT%R:%E6SZ", absl::FromUnixMicros(*time_us), absl::UTCTimeZone());
 }
 
-Json describe_record(const proto::TenantRecord& tenant) {
-  return {
-      {"name", tenant.name()},
-      {"id", to_string(catalog::get_tenant_id(tenant))},
-      {"timeline", to_string(TimelineId(tenant.timeline()))},
-      {"postgres_major_version", catalog::get_postgres_major_version(tenant)},
-      {"replica_count", tenant.replica_agents_size()},
-      {"shard_count", tenant.shards_size()},
-      {"size_bytes", tenant.size_bytes()},
-      {"cpu_weight", catalog::get_cpu_weight(tenant)},
-      {"memory_limit_bytes", tenant.memory_limit_bytes()},
-      {"shared_buffers_bytes", catalog::find_buffers_bytes(tenant).value_or(0)},
-      {"log_quota_bytes", tenant.log_quota_bytes()},
-      {"retention_seconds", tenant.retention_seconds()},
-      {"suspend_after_seconds", tenant.suspend_after_seconds()},
-      {"settings", std::map<std::string, std::string>(tenant.settings().begin(), tenant.settings().end())}};
+StatusOr<Json> encode_options(const proto::TenantOptions& options) {
+  google::protobuf::util::JsonPrintOptions format;
+  format.preserve_proto_field_names = true;
+  std::string text;
+  if (!proto::TenantOptions().ParseFromString(options.SerializeAsString()) ||
+      !google::protobuf::util::MessageToJsonString(options, &text, format).ok())
+    return absl::InvalidArgumentError("an option or a parameter is not valid UTF-8");
+  return Json::parse(text);
 }
 
-StatusOr<std::string> resolve_name(ClusterClient& cluster, const Arguments& arguments) {
-  return arguments.name.empty() && arguments.id ? find_tenant_name(cluster, *arguments.id) : arguments.name;
-}
-
-Status create_tenant(ClusterClient& cluster, const Arguments& arguments) {
-  ASSIGN_OR_RETURN(const std::string name, resolve_name(cluster, arguments));
-  RETURN_IF_ERROR(validate_tenant_name(name));
-  proto::CreateTenantRequest request;
-  request.set_name(name);
-  if (arguments.id) request.set_deleted_tenant_id(arguments.id->value);
-  *request.mutable_options() = arguments.options;
-  request.set_shard_count(arguments.shard_count);
-  request.set_source_name(arguments.source_name);
-  request.set_is_undeletion(arguments.is_undeletion);
-  request.set_keep_passwords(arguments.keeps_passwords);
-  if (arguments.branch_point) RETURN_IF_ERROR(set_branch_point(cluster, *arguments.branch_point, request));
-  auto tenant = cluster.call_role<proto::TenantRecord>("controller", request, kControllerTimeout);
-  if (arguments.is_repeatable && absl::IsAlreadyExists(tenant.status())) {
-    if (auto existing_tenant = cluster.find_tenant(arguments.name); existing_tenant.ok())
-      tenant = existing_tenant;
-  }
-  RETURN_IF_ERROR(tenant.status());
-  if (!arguments.skips_start) RETURN_IF_ERROR(wait_until_serving(cluster, *tenant));
-  if (arguments.is_json) print_json(describe_record(*tenant));
-  return OkStatus();
-}
-
-Status restore_tenant(ClusterClient& cluster, const Arguments& arguments) {
-  proto::RestoreTenantRequest request;
-  request.mutable_point()->set_source_name(arguments.name);
-  if (arguments.branch_point)
-    RETURN_IF_ERROR(set_branch_point(cluster, *arguments.branch_point, *request.mutable_point()));
-  ASSIGN_OR_RETURN(const auto result,
-                   cluster.call_role<proto::TenantRecovery>("controller", request, kFlushTimeout));
-  if (!result.unconfirmed_nodes().empty())
-    fmt::print(stderr, "baton: these nodes have not confirmed the restore: {}\n",
-               fmt::join(result.unconfirmed_nodes(), ", "));
-  ASSIGN_OR_RETURN(const auto tenant, cluster.find_tenant(arguments.name));
-  RETURN_IF_ERROR(wait_until_serving(cluster, tenant));
-  const std::string start_lsn = to_string(Lsn(result.end_lsn()));
-  arguments.is_json ? print_json({{"name", tenant.name()}, {"start_lsn", start_lsn}})
-                    : fmt::print("{}: restored to {}\n", tenant.name(), start_lsn);
-  return OkStatus();
-}
-
-Status update_tenant(ClusterClient& cluster, const Arguments& arguments) {
-  proto::UpdateTenantRequest request;
-  request.set_name(arguments.name);
-  *request.mutable_options() = arguments.options;
-  request.set_rotate_passwords(arguments.rotates_passwords);
-  ASSIGN_OR_RETURN(const auto tenant,
-                   cluster.call_role<proto::TenantRecord>("controller", request, kControllerTimeout));
-  // A suspended tenant may have subscriptions that this level lets run. A connection resumes it.
-  const bool raises_level = std::ranges::any_of(arguments.options.settings(), [](const auto& setting) {
-    return absl::EqualsIgnoreCase(setting.first, "wal_level") && setting.second == "logical";
-  });
-  if (raises_level) {
-    const StatusOr<std::string> url = make_tenant_url(cluster, tenant, {.is_admin = true});
-    if (const Status status = url.ok() ? run_query(*url, "SELECT 1").status() : url.status(); !status.ok())
-      fmt::print(stderr, "baton: if the tenant is suspended, connect to it to start its subscriptions: {}\n",
-                 status);
-  }
-  if (arguments.is_json) print_json(describe_record(tenant));
-  return OkStatus();
-}
-
-Status list_tenants(ClusterClient& cluster, const Arguments& arguments) {
-  if (arguments.lists_deleted) return print_deleted_tenants(cluster, arguments.is_json);
-  ASSIGN_OR_RETURN(const auto* catalog, cluster.get_catalog());
+/// With a cluster directory, the existing tenants need no controller.
+StatusOr<Json> fetch_tenants(ApiClient& api, bool lists_deleted) {
+  if (lists_deleted || api.get_cluster() == nullptr)
+    return api.list_items(lists_deleted ? "/v1/deleted-tenants" : "/v1/tenants", "tenants");
+  ASSIGN_OR_RETURN(const auto* catalog, api.get_cluster()->get_catalog());
   Json tenants = Json::array();
   for (const auto& tenant : catalog->tenants()) {
     if (tenant.state() == proto::TenantRecord::ACTIVE) tenants.push_back(describe_record(tenant));
   }
-  arguments.is_json ? print_json(tenants)
-                    : print_table(tenants, {"name", "timeline", "replica_count", "shard_count", "id"});
-  return OkStatus();
+  return tenants;
 }
 
-/// Asks the live candidates in turn. The request names the term to replace, so at most one swap succeeds.
-StatusOr<proto::Writer> request_primary(ClusterClient& cluster, std::vector<proto::NodeRecord> candidates,
-                                        const proto::StartPrimaryRequest& request) {
-  std::vector<std::string> errors;
-  while (!candidates.empty()) {
-    const auto agent =
-        cluster.select_live_node(candidates, errors.empty() ? "candidate agent" : "other candidate");
-    if (!agent.ok()) {
-      errors.emplace_back(agent.status().message());
-      break;
+StatusOr<std::string> resolve_name(ApiClient& api, const Arguments& arguments) {
+  if (!arguments.name.empty() || !arguments.id) return arguments.name;
+  for (const bool lists_deleted : {false, true}) {
+    ASSIGN_OR_RETURN(const Json tenants, fetch_tenants(api, lists_deleted));
+    for (const Json& tenant : tenants) {
+      if (tenant.value("id", "") == to_string(*arguments.id)) return tenant.value("name", "");
     }
-    auto writer =
-        cluster.run(cluster.get_client().call<proto::Writer>(agent->address(), request, kSwapTimeout));
-    // The primary has refused to lose its unlogged rows, which no other candidate changes.
-    if (writer.ok() || absl::IsDataLoss(writer.status())) return writer;
-    errors.emplace_back(writer.status().message());
-    std::erase_if(candidates, [&](const auto& candidate) { return candidate.node().id() == agent->id(); });
   }
-  return make_error(StatusCode::kUnavailable, "{}", fmt::join(errors, "; "));
+  return make_error(StatusCode::kNotFound, "no tenant with id {} exists or is within its retention",
+                    *arguments.id);
 }
 
-/// A primary can crash or be fenced during its clean stop. That is an error if `expects_clean_stop`.
-Status report_emptied_tables(ClusterClient& cluster, const proto::TenantRecord& tenant,
-                             const proto::NodeAddress& agent, bool expects_clean_stop) {
-  proto::GetSwapResultRequest request;
-  request.set_timeline(tenant.timeline());
-  const auto result = cluster.run(cluster.get_client().call<proto::SwapResult>(agent.address(), request, 5s));
-  if (!result.ok()) {
-    fmt::print(stderr, "warning: cannot tell whether the swap kept unlogged tables: {}\n", result.status());
-  } else if (result->has_emptied_unlogged_relations()) {
-    const std::string message =
-        fmt::format("{} has a new primary, but empty unlogged tables: the previous one did not stop cleanly",
-                    tenant.name());
-    if (expects_clean_stop) return absl::DataLossError(message);
-    fmt::print(stderr, "warning: {}\n", message);
+/// A client with only a token may not reach the tenant, whose first connection then starts it.
+Status start_tenant(ApiClient& api, const std::string& name) {
+  ClusterClient* cluster = api.get_cluster();
+  if (cluster == nullptr) return OkStatus();
+  cluster->invalidate_catalog();
+  // A node's copy of the catalog can precede the operation.
+  catalog::EtcdClient etcd = cluster->make_etcd_client(5s);
+  const auto stored = catalog::read_record<proto::TenantRecord>(etcd, catalog::get_tenant_key(name));
+  const StatusOr<proto::TenantRecord> tenant =
+      stored.ok() ? stored->record.value_or(proto::TenantRecord()) : cluster->find_tenant(name);
+  if (tenant.ok() && tenant->state() != proto::TenantRecord::ACTIVE)
+    return make_error(StatusCode::kAborted, "another request has deleted tenant {}", name);
+  RETURN_IF_ERROR(tenant.status());
+  return wait_until_serving(*cluster, *tenant);
+}
+
+Status print_changed_tenant(ApiClient& api, const std::string& name, const Arguments& arguments) {
+  if (!arguments.is_json) return OkStatus();
+  ASSIGN_OR_RETURN(const Json tenant, api.send_request("GET", make_tenant_path(name)));
+  print_json(tenant);
+  return OkStatus();
+}
+
+Status create_tenant(ApiClient& api, const Arguments& arguments) {
+  ASSIGN_OR_RETURN(const std::string name, resolve_name(api, arguments));
+  RETURN_IF_ERROR(validate_tenant_name(name));
+  ASSIGN_OR_RETURN(Json request, encode_options(arguments.options));
+  if (arguments.id) request["id"] = to_string(*arguments.id);
+  if (arguments.branch_point) {
+    ASSIGN_OR_RETURN(request["at"], resolve_point(api, arguments.source_name, arguments));
+  }
+  Status status;
+  if (arguments.is_undeletion) {
+    status = api.run_operation("POST", make_tenant_path(name, "/undelete"), request).status();
+  } else if (arguments.source_name.empty()) {
+    request["shard_count"] = arguments.shard_count;
+    status = api.run_operation("PUT", make_tenant_path(name), request).status();
+  } else {
+    request.update({{"name", name}, {"keep_passwords", arguments.keeps_passwords}});
+    status =
+        api.run_operation("POST", make_tenant_path(arguments.source_name, "/branches"), request).status();
+  }
+  if (!arguments.is_repeatable || !absl::IsAlreadyExists(status)) RETURN_IF_ERROR(status);
+  if (!arguments.skips_start) RETURN_IF_ERROR(start_tenant(api, name));
+  return print_changed_tenant(api, name, arguments);
+}
+
+Status restore_tenant(ApiClient& api, const Arguments& arguments) {
+  Json request = {{"undo", !arguments.branch_point}};
+  if (arguments.branch_point) {
+    ASSIGN_OR_RETURN(request["at"], resolve_point(api, arguments.name, arguments));
+  }
+  ASSIGN_OR_RETURN(const Json result,
+                   api.run_operation("POST", make_tenant_path(arguments.name, "/restore"), request));
+  if (const auto node_ids = result.value("unconfirmed_nodes", std::vector<std::string>()); !node_ids.empty())
+    fmt::print(stderr, "baton: these nodes have not confirmed the restore: {}\n", fmt::join(node_ids, ", "));
+  RETURN_IF_ERROR(start_tenant(api, arguments.name));
+  const std::string start_lsn = result.value("start_lsn", "");
+  arguments.is_json ? print_json({{"name", arguments.name}, {"start_lsn", start_lsn}})
+                    : fmt::print("{}: restored to {}\n", arguments.name, start_lsn);
+  return OkStatus();
+}
+
+Status resume_tenant(ClusterClient* cluster, const std::string& name) {
+  if (cluster == nullptr) return absl::FailedPreconditionError("this command has no cluster directory");
+  ASSIGN_OR_RETURN(const auto tenant, cluster->find_tenant(name));
+  ASSIGN_OR_RETURN(const std::string url, make_tenant_url(*cluster, tenant, {.is_admin = true}));
+  return run_query(url, "SELECT 1").status();
+}
+
+Status update_tenant(ApiClient& api, const Arguments& arguments) {
+  ASSIGN_OR_RETURN(Json request, encode_options(arguments.options));
+  request["rotate_passwords"] = arguments.rotates_passwords;
+  RETURN_IF_ERROR(api.run_operation("PATCH", make_tenant_path(arguments.name), request).status());
+  // A suspended tenant may have subscriptions that this level lets run. A connection resumes it.
+  const bool raises_level = std::ranges::any_of(arguments.options.settings(), [](const auto& setting) {
+    return absl::EqualsIgnoreCase(setting.first, "wal_level") && setting.second == "logical";
+  });
+  if (const Status status = raises_level ? resume_tenant(api.get_cluster(), arguments.name) : OkStatus();
+      !status.ok())
+    fmt::print(stderr, "baton: if the tenant is suspended, connect to it to start its subscriptions: {}\n",
+               status);
+  return print_changed_tenant(api, arguments.name, arguments);
+}
+
+Status list_tenants(ApiClient& api, const Arguments& arguments) {
+  ASSIGN_OR_RETURN(const Json tenants, fetch_tenants(api, arguments.lists_deleted));
+  if (arguments.is_json) {
+    print_json(tenants);
+  } else if (arguments.lists_deleted) {
+    print_table(tenants, {"name", "id", "deleted_at", "expires_at", "state", "awaited_nodes"});
+  } else {
+    print_table(tenants, {"name", "timeline", "replica_count", "shard_count", "id", "project", "parent"});
   }
   return OkStatus();
 }
 
-Status swap_primary(ClusterClient& cluster, const Arguments& arguments) {
-  ASSIGN_OR_RETURN(const auto tenant, cluster.find_tenant(arguments.name));
-  ASSIGN_OR_RETURN(const auto states,
-                   cluster.run(log_client::read_quorum_states(
-                       &cluster.get_client(), TimelineId(tenant.timeline()), tenant.keepers(), 5s)));
-  const auto& newest = *std::ranges::max_element(states, {}, &proto::LogState::term);
+Status show_tenant(ApiClient& api, const Arguments& arguments) {
+  ASSIGN_OR_RETURN(const Json tenant, api.send_request("GET", make_tenant_path(arguments.name)));
+  Json rows = Json::array();
+  for (const auto& [field, value] : tenant.items())
+    rows.push_back({{"field", field}, {"value", value.is_object() ? Json(value.dump()) : value}});
+  arguments.is_json ? print_json(tenant) : print_table(rows, {"field", "value"});
+  return OkStatus();
+}
 
-  ASSIGN_OR_RETURN(const auto agents, cluster.list_nodes("agent"));
-  std::vector<proto::NodeRecord> candidates;
-  for (const std::string& id : catalog::rank_candidates(tenant)) {
-    if (!arguments.agent_id.empty() && id != arguments.agent_id) continue;
-    std::ranges::copy_if(agents, std::back_inserter(candidates),
-                         [&](const auto& agent) { return agent.node().id() == id; });
+/// With a cluster directory, a swap needs neither a controller nor etcd.
+StatusOr<Json> request_swap(ApiClient& api, const Arguments& arguments) {
+  ClusterClient* cluster = api.get_cluster();
+  if (cluster == nullptr) {
+    return api.send_request("POST", make_tenant_path(arguments.name, "/swap"),
+                            {{"agent", arguments.agent_id}, {"force", arguments.forces_swap}});
   }
-  if (candidates.empty()) {
-    return make_error(StatusCode::kInvalidArgument, "agent {:?} is not among the candidates of tenant {}: {}",
-                      arguments.agent_id, tenant.name(), fmt::join(tenant.agents(), ", "));
-  }
-  std::ranges::stable_partition(
-      candidates, [&](const auto& agent) { return agent.node().id() != newest.writer().agent_id(); });
+  ASSIGN_OR_RETURN(const auto tenant, cluster->find_tenant(arguments.name));
+  ASSIGN_OR_RETURN(const auto agents, cluster->list_nodes("agent"));
+  return cluster->run(tenant_client::swap_primary(&cluster->get_client(), agents, tenant, arguments.agent_id,
+                                                  arguments.forces_swap));
+}
 
-  proto::StartPrimaryRequest request;
-  request.set_timeline(tenant.timeline());
-  request.set_replaces_term(newest.term());
-  request.set_reason("baton tenant swap");
-  request.set_drain_timeout_ms(
-      to_milliseconds((arguments.forces_swap ? consensus::kUrgentDrain : consensus::kForcedDrain).timeout));
-  ASSIGN_OR_RETURN(const auto writer, request_primary(cluster, std::move(candidates), request));
-  const auto agent =
-      std::ranges::find(agents, writer.agent_id(), [](const auto& record) { return record.node().id(); });
-  if (agent != agents.end()) {
-    const bool was_live = newest.writer().phase() == proto::Writer::READY &&
-                          !std::ranges::all_of(states, &proto::LogState::is_writer_silent);
-    RETURN_IF_ERROR(
-        report_emptied_tables(cluster, tenant, agent->node(), !arguments.forces_swap && was_live));
-  }
+Status swap_primary(ApiClient& api, const Arguments& arguments) {
+  ASSIGN_OR_RETURN(Json result, request_swap(api, arguments));
+  for (const Json& warning : result["warnings"])
+    fmt::print(stderr, "warning: {}\n", warning.get<std::string>());
+  result.erase("warnings");
   arguments.is_json
-      ? print_json({{"name", tenant.name()}, {"term", writer.term()}, {"agent", writer.agent_id()}})
-      : fmt::print("{}: term {} on {}\n", tenant.name(), writer.term(), writer.agent_id());
+      ? print_json(result)
+      : fmt::print("{}: term {} on {}\n", arguments.name, result["term"].dump(), result.value("agent", ""));
   return OkStatus();
 }
 
-Status delete_tenant(ClusterClient& cluster, const Arguments& arguments) {
-  const StatusOr<std::string> name = resolve_name(cluster, arguments);
-  proto::DeleteTenantRequest request;
-  request.set_name(name.value_or(""));
-  request.set_purges_history(arguments.purges_history);
-  if (arguments.id) request.set_tenant_id(arguments.id->value);
-  const Status status = name.ok()
-                            ? cluster.call_role<proto::Empty>("controller", request, kFlushTimeout).status()
-                            : name.status();
+Status delete_tenant(ApiClient& api, const Arguments& arguments) {
+  const StatusOr<std::string> name = resolve_name(api, arguments);
+  Json request = {{"purge", arguments.purges_history}};
+  if (arguments.id) request["id"] = to_string(*arguments.id);
+  const Status status =
+      name.ok() ? api.run_operation("DELETE", make_tenant_path(*name), request).status() : name.status();
   if (!arguments.is_repeatable || !absl::IsNotFound(status)) RETURN_IF_ERROR(status);
-  if (arguments.is_json) print_json({{"name", request.name()}});
+  if (arguments.is_json) print_json({{"name", name.value_or("")}});
   return OkStatus();
 }
 
-Status flush_tenant(ClusterClient& cluster, const Arguments& arguments) {
-  proto::FlushTenantRequest request;
-  request.set_name(arguments.name);
-  RETURN_IF_ERROR(cluster.call_role<proto::Empty>("controller", request, kFlushTimeout).status());
-  if (arguments.is_json) print_json({{"name", arguments.name}});
+Status flush_tenant(ApiClient& api, const Arguments& arguments) {
+  ASSIGN_OR_RETURN(const Json result, api.send_request("POST", make_tenant_path(arguments.name, "/flush")));
+  if (arguments.is_json) print_json(result);
   return OkStatus();
 }
 
-Status split_tenant(ClusterClient& cluster, const Arguments& arguments) {
-  ASSIGN_OR_RETURN(const auto tenant, cluster.find_tenant(arguments.name));
-  uint32_t count = tenant.shards_size();
+Status split_tenant(ApiClient& api, const Arguments& arguments) {
+  ASSIGN_OR_RETURN(const Json tenant, api.send_request("GET", make_tenant_path(arguments.name)));
+  uint32_t count = tenant.value("shard_count", 1U);
   const uint32_t target_count = arguments.shard_count == 0 ? 2 * count : arguments.shard_count;
   if (target_count < count) {
     return make_error(StatusCode::kInvalidArgument,
-                      "cannot split tenant {} into {} shards: it already has {}", tenant.name(), target_count,
-                      count);
+                      "cannot split tenant {} into {} shards: it already has {}", arguments.name,
+                      target_count, count);
   }
   for (; count < target_count; count *= 2) {
-    proto::SplitTenantRequest request;
-    request.set_name(arguments.name);
-    request.set_new_shard_count(2 * count);
-    RETURN_IF_ERROR(cluster.call_role<proto::Empty>("controller", request, kFlushTimeout).status());
+    RETURN_IF_ERROR(
+        api.run_operation("POST", make_tenant_path(arguments.name, "/split"), {{"shard_count", 2 * count}})
+            .status());
   }
   if (arguments.is_json) print_json({{"name", arguments.name}, {"shard_count", count}});
   return OkStatus();
@@ -364,9 +364,9 @@ void add_creation_options(CLI::App* command, proto::TenantOptions& options, uint
 void add_tenant_commands(CLI::App& tenant, CommandLine& command_line) {
   const auto arguments = std::make_shared<Arguments>();
   const auto add_command = [&](const std::string& name, const std::string& description,
-                               Status (*action)(ClusterClient&, const Arguments&)) {
-    CLI::App* command = command_line.add_cluster_command(
-        tenant, name, description, [=](ClusterClient& cluster) { return action(cluster, *arguments); });
+                               Status (*action)(ApiClient&, const Arguments&)) {
+    CLI::App* command = command_line.add_api_command(tenant, name, description,
+                                                     [=](ApiClient& api) { return action(api, *arguments); });
     command->add_flag("--json", arguments->is_json, "Print the result as JSON");
     return command;
   };
@@ -419,6 +419,7 @@ void add_tenant_commands(CLI::App& tenant, CommandLine& command_line) {
   set->add_flag("--rotate-passwords", arguments->rotates_passwords,
                 "Generate new passwords, which changes the URLs");
 
+  add_name(add_command("show", "Show a tenant's options", show_tenant));
   add_command("list", "List tenants", list_tenants)
       ->add_flag("--deleted", arguments->lists_deleted, "List the tenants that can be undeleted");
   CLI::App* deletion = add_name_or_id(

@@ -3,23 +3,19 @@
 #include <string>
 
 #include "cli/cluster_client.h"
+#include "tenant_client/tenant_url.h"
 
 namespace baton::cli {
 
-struct UrlOptions {
-  bool is_replica = false;
-  bool is_admin = false;
-};
-
-/// See "Reaching a live proxy" in docs/clients.md.
-enum class UrlFormat { kPlain, kLibpq, kRails, kJdbc, kList };
-
-StatusOr<std::string> format_tenant_url(ClusterClient& cluster, const proto::TenantRecord& tenant,
-                                        UrlOptions options, UrlFormat format);
+using tenant_client::UrlOptions;
 
 /// Returns a libpq URL for immediate use: it lists every proxy, and first one that has just answered. With
 /// `has_password` false, it omits the password.
 StatusOr<std::string> make_tenant_url(ClusterClient& cluster, const proto::TenantRecord& tenant,
                                       UrlOptions options, bool has_password = true);
+
+/// Returns the URL of `tenant`'s superuser, for sessions that neither fire the imported event triggers nor
+/// get the imported timeouts.
+StatusOr<std::string> make_import_url(ClusterClient& cluster, const proto::TenantRecord& tenant);
 
 }  // namespace baton::cli

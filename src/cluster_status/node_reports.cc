@@ -2,6 +2,7 @@
 
 #include "cluster_status/tenant_health.h"
 #include "consensus/quorum.h"
+#include "protocol/fleet.pb.h"
 
 namespace baton::cluster_status {
 namespace {
@@ -156,6 +157,12 @@ Task<Status> query_node(rpc::Client* client, proto::NodeRecord record, NodeRepor
   } else if (record.role() == "proxy") {
     reports->has_serving_proxy |= !record.is_draining() && status.health_error().empty();
   }
+  if (record.role() == "keeper" || record.role() == "pageserver" || record.role() == "agent") {
+    const auto disk = co_await client->call<proto::DiskHealth>(
+        record.node().address(), proto::GetDiskHealthRequest(), deadline - Clock::now());
+    if (disk.ok() && !disk->slow_reason().empty())
+      reports->slow_reasons[record.node().id()] = disk->slow_reason();
+  }
   reports->node_statuses[record.node().id()] = std::move(status);
   co_return OkStatus();
 }
@@ -184,6 +191,8 @@ Json describe_node(const proto::NodeRecord& record, const NodeReports& reports) 
   }
   if (const auto error = reports.upload_errors.find(record.node().id()); error != reports.upload_errors.end())
     node["upload_error"] = error->second;
+  if (const auto reason = reports.slow_reasons.find(record.node().id()); reason != reports.slow_reasons.end())
+    node.emplace("error", reason->second);
   return node;
 }
 

@@ -47,6 +47,8 @@ struct NodeReports {
   std::map<uint64_t, std::map<std::string, std::string>> unmet_requirements;
   /// By keeper: the error of one of its failing uploads.
   std::map<std::string, std::string> upload_errors;
+  /// By node: why its disk counts as slow.
+  std::map<std::string, std::string> slow_reasons;
   /// By the node that waits.
   std::multimap<std::string, proto::WaitGroup> node_waits;
   std::multimap<uint64_t, TimelineWait> timeline_waits;

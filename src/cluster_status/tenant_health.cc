@@ -53,6 +53,7 @@ void check_nodes(const proto::TenantRecord& record, const NodeReports& reports, 
   for (const std::string& node_id : node_ids) {
     if (const std::string_view node_state = get_node_state(reports, node_id); node_state != "up")
       problems.warnings.push_back(fmt::format("{} is {}", node_id, node_state));
+    if (reports.slow_reasons.contains(node_id)) problems.warnings.push_back(node_id + " has a slow disk");
   }
   const size_t replica_count = tenant["replicas"].size();
   if (state == "running" && std::cmp_less(replica_count, record.replica_agents_size())) {

@@ -13,7 +13,7 @@ if(test_sources)
                     DEPENDS ${dependencies} postgres_server_headers)
 endif()
 
-foreach(file_name baton.control baton--1.0.sql)
+foreach(file_name baton.control baton--1.0.sql baton--1.0--1.1.sql)
   set(input ${CMAKE_CURRENT_SOURCE_DIR}/sql/${file_name})
   set(output ${BATON_POSTGRES_DIRECTORY}/share/extension/${file_name})
   add_custom_command(OUTPUT ${output} DEPENDS ${input} COMMAND ${CMAKE_COMMAND} -E copy ${input} ${output})

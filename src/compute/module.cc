@@ -23,12 +23,16 @@
 #include "compute/replica/replay_progress.h"
 #include "compute/replica/wal_receiver.h"
 #include "compute/sandbox.h"
+#include "compute/session/backend_size.h"
 #include "compute/session/collation_versions.h"
 #include "compute/session/session_state.h"
 #include "compute/spec.h"
 #include "compute/sql/allowed_extensions.h"
 #include "compute/sql/commit_visibility.h"
+#include "compute/sql/extension_privileges.h"
 #include "compute/sql/lost_transaction.h"
+#include "compute/sql/missing_tokens.h"
+#include "compute/sql/outcomes.h"
 #include "compute/sql/positions.h"
 #include "compute/sql/token_dumps.h"
 #include "compute/sql/unsupported.h"
@@ -68,14 +72,18 @@ void init_compute() {
   init_client_admission();
   init_unsupported_checks();
   init_allowed_extensions();
+  init_extension_privileges();
   init_lost_transactions();
+  init_outcomes();
   init_positions();
   init_token_dumps();
+  init_missing_tokens();
   init_full_disk_handling();
   init_storage();
   init_statistics();
   define_replay_settings();
   init_control_sessions();
+  session::init_backend_size();
   session::init_collation_versions();
   session::init_session_state();
   init_outside_effects();

@@ -106,6 +106,12 @@ class Proposer {
   [[nodiscard]] bool is_tail_available() const;
   /// Returns whether keepers that lack the inherited tail, and have answered since `since`, form a quorum.
   [[nodiscard]] bool has_quorum_without_tail(TimePoint since) const;
+  /// Returns nullopt unless the keeper is attached.
+  [[nodiscard]] std::optional<Lsn> find_flush_lsn(size_t index) const {
+    const Keeper& keeper = keepers_[index];
+    return keeper.is_in_configuration && keeper.stream.is_attached ? std::optional(keeper.stream.flush_lsn)
+                                                                   : std::nullopt;
+  }
   /// Returns the sum of the keepers' positions, which changes while any of them catches up.
   [[nodiscard]] uint64_t sum_flush_lsns() const;
   /// Whether the whole log is committed and flushed on every keeper, so that none of it will be resent.

@@ -11,6 +11,8 @@ constexpr Duration kElectionTimeout = 2s;
 constexpr Duration kSuspensionTimeout = 2s;
 constexpr Duration kMissingTailTimeout = 1s;
 constexpr Duration kStalledTailTimeout = 2s;
+/// How long a keeper may copy nothing from its peers before the agent relays the tail.
+constexpr Duration kTailRelayDelay = 400ms;
 /// Page servers ingest only what keepers know to be committed, and the start waits for them.
 constexpr ProposerOptions kProposerOptions{.commit_notification_delay = 0ms, .attach_retry_delay = 50ms};
 
@@ -47,6 +49,46 @@ TimePoint TermSequence::get_next_deadline() const {
 void TermSequence::report_progress(TimePoint now) {
   if (!is_elected() || phase_ >= Phase::kReady) return;
   deadline_ = std::min(now + start_timeout_, election_time_ + kMaxStartTimeoutCount * start_timeout_);
+}
+
+std::vector<TermSequence::TailFetch> TermSequence::take_tail_fetches(TimePoint now) {
+  std::vector<TailFetch> fetches;
+  if (phase_ != Phase::kCommittingTail) return fetches;
+  tail_relays_.resize(proposer_->get_keeper_count());
+  const proto::NodeAddress* donor = nullptr;
+  for (size_t index = 0; index < tail_relays_.size(); ++index) {
+    if (proposer_->find_flush_lsn(index) >= get_term_start_lsn()) donor = &proposer_->get_keeper(index);
+  }
+  for (size_t index = 0; donor != nullptr && index < tail_relays_.size(); ++index) {
+    TailRelay& relay = tail_relays_[index];
+    const std::optional<Lsn> flush_lsn = proposer_->find_flush_lsn(index);
+    if (std::exchange(relay.flush_lsn, flush_lsn) != flush_lsn)
+      relay.fetch_time = now + (relay.has_fetched ? 0ms : kTailRelayDelay);
+    if (!flush_lsn || *flush_lsn >= get_term_start_lsn() || now < relay.fetch_time) continue;
+    relay.has_fetched = true;
+    relay.fetch_time = now + kTailRelayDelay;
+    TailFetch& fetch = fetches.emplace_back(TailFetch{.donor = *donor, .target_index = index});
+    fetch.request.set_timeline(get_attach_request().timeline());
+    fetch.request.set_start_lsn(flush_lsn->value);
+    fetch.request.set_max_bytes(kMiB);
+    fetch.request.set_recipient_id(donor->id());
+  }
+  return fetches;
+}
+
+std::optional<proto::Append> TermSequence::make_tail_append(const TailFetch& fetch,
+                                                            const proto::FetchWalReply& reply,
+                                                            uint64_t size_bytes) const {
+  // A donor with another history may have other WAL at that position.
+  if (phase_ != Phase::kCommittingTail || Term(reply.history_term()) != get_term() ||
+      Lsn(fetch.request.start_lsn()) + size_bytes > get_term_start_lsn())
+    return std::nullopt;
+  proto::Append append;
+  append.set_timeline(get_attach_request().timeline());
+  append.set_term(get_term().value);
+  append.set_generation(get_attach_request().configuration().generation());
+  append.set_start_lsn(fetch.request.start_lsn());
+  return append;
 }
 
 void TermSequence::append_term_start(uint64_t size_bytes) {

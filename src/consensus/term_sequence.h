@@ -6,6 +6,7 @@
 
 #include "consensus/election.h"
 #include "consensus/proposer.h"
+#include "protocol/keeper_peer.pb.h"
 
 namespace baton::consensus {
 
@@ -36,6 +37,13 @@ class TermSequence {
     kAbandoned,
   };
 
+  /// A part of the inherited tail, which the keeper at `target_index` does not get from its peers.
+  struct TailFetch {
+    proto::NodeAddress donor;
+    proto::FetchWalRequest request;
+    size_t target_index = 0;
+  };
+
   static constexpr int kMaxStartTimeoutCount = 30;
 
   /// `start_timeout` limits the time without progress between winning the election and kReady. Each change of
@@ -49,6 +57,13 @@ class TermSequence {
   /// The driver's current step advances, or waits for something that every candidate would wait for. This
   /// postpones the timeout, up to kMaxStartTimeoutCount timeouts after the election.
   void report_progress(TimePoint now);
+
+  /// Returns the requests to send now. Relaying their replies equals delayed appends of earlier writers.
+  [[nodiscard]] std::vector<TailFetch> take_tail_fetches(TimePoint now);
+  /// Returns the message with which the driver sends the reply's `size_bytes` of WAL to the target, if any.
+  [[nodiscard]] std::optional<proto::Append> make_tail_append(const TailFetch& fetch,
+                                                              const proto::FetchWalReply& reply,
+                                                              uint64_t size_bytes) const;
 
   /// The driver holds `size_bytes` of WAL at get_term_start_lsn, which are sent as one frame.
   void append_term_start(uint64_t size_bytes);
@@ -98,6 +113,13 @@ class TermSequence {
   /// Set while a quorum lacks the inherited tail and does not catch up.
   TimePoint tail_deadline_ = TimePoint::max();
   uint64_t flush_lsn_sum_ = 0;
+  struct TailRelay {
+    std::optional<Lsn> flush_lsn;
+    TimePoint fetch_time;
+    bool has_fetched = false;
+  };
+  /// By keeper index.
+  std::vector<TailRelay> tail_relays_;
   Election election_;
   std::optional<Proposer> proposer_;
   proto::Writer suspended_writer_;

@@ -5,6 +5,7 @@
 #include <set>
 
 #include "common/file.h"
+#include "consensus/quorum.h"
 
 namespace baton::console {
 namespace {
@@ -16,6 +17,8 @@ constexpr Duration kObservationInterval = 1s;
 constexpr std::chrono::microseconds kSampleRetention = 5min;
 /// One observation may have coincided with a swap of a few milliseconds.
 constexpr int kMinOutageObservationCount = 2;
+/// With more suspected outages, each keeper lists all of its logs.
+constexpr size_t kMaxSingleQueryCount = 50;
 constexpr const char* kOutageFile = "outages";
 /// After a longer time without observations, an outage counts as a new one.
 constexpr Duration kMaxInterruption = 5min;
@@ -34,12 +37,20 @@ Task<> TenantHistory::observe_tenants() {
   while (true) {
     co_await sleep_for(kObservationInterval);
     NodeReports reports = co_await query_nodes(LogSelection::kBusy);
-    // A log can be busy on one keeper and idle on the others, so only the complete lists prove an outage.
+    // A log can be busy on one keeper and idle on the others, so only the states of all keepers prove an
+    // outage.
     CausesByTimeline causes = find_unavailable_tenants(reports);
     if (!causes.empty()) {
-      reports = co_await query_nodes(LogSelection::kAll);
+      if (causes.size() > kMaxSingleQueryCount) {
+        reports = co_await query_nodes(LogSelection::kAll);
+      } else {
+        co_await replace_log_states(&causes, &reports);
+      }
       causes = find_unavailable_tenants(reports);
     }
+    metrics::get_gauge("baton_controller_unavailable_tenants",
+                       "Tenants that are not suspended and whose requests fail")
+        .Set(static_cast<double>(causes.size()));
     update_outages(causes, is_first_live_controller(reports, node_.get_id()));
     update_samples(reports);
   }
@@ -65,6 +76,22 @@ Task<NodeReports> TenantHistory::query_nodes(LogSelection selection) {
   }
   co_await await_all(std::move(requests));
   co_return reports;
+}
+
+Task<> TenantHistory::replace_log_states(const CausesByTimeline* causes, NodeReports* reports) {
+  NodeReports keeper_reports;
+  std::vector<Task<Status>> requests;
+  for (const auto& [timeline, cause] : *causes) {
+    reports->log_states.erase(timeline.value);
+    const catalog::TenantPtr tenant = node_.catalog->find_tenant(timeline);
+    if (!tenant) continue;
+    for (const proto::NodeAddress& keeper : consensus::list_keepers(tenant->keepers())) {
+      if (const catalog::NodePtr record = node_.catalog->find_node(keeper.id()))
+        requests.push_back(cluster_status::query_node(&client_, *record, &keeper_reports, timeline));
+    }
+  }
+  co_await await_all(std::move(requests));
+  reports->log_states.merge(keeper_reports.log_states);
 }
 
 TenantHistory::CausesByTimeline TenantHistory::find_unavailable_tenants(const NodeReports& reports) const {

@@ -33,6 +33,7 @@ class TenantHistory {
   using CausesByTimeline = std::map<TimelineId, std::string>;
 
   Task<cluster_status::NodeReports> query_nodes(cluster_status::LogSelection selection);
+  Task<> replace_log_states(const CausesByTimeline* causes, cluster_status::NodeReports* reports);
   [[nodiscard]] CausesByTimeline find_unavailable_tenants(const cluster_status::NodeReports& reports) const;
   void update_outages(const CausesByTimeline& causes, bool should_record_events);
   void record_outage(TimelineId timeline, const Outage& outage, TimePoint end_time);

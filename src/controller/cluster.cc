@@ -12,16 +12,7 @@ constexpr Duration kIdentityTimeout = 10s;
 }  // namespace
 
 Inventory Cluster::make_inventory() const {
-  std::vector<catalog::NodePtr> nodes;
-  for (const char* role : {kKeeper, kPageServer, kAgent})
-    std::ranges::move(node.catalog->list_nodes(role), std::back_inserter(nodes));
-  Inventory inventory(
-      nodes, [this](const std::string& node_id) { return monitor.get_health(node_id); }, traffic);
-  for (const catalog::TenantPtr& tenant : node.catalog->list_tenants()) {
-    if (!planned_tenants.contains(TimelineId(tenant->timeline()))) inventory.count_assignments(*tenant);
-  }
-  for (const auto& [timeline, tenant] : planned_tenants) inventory.count_assignments(tenant);
-  return inventory;
+  return inventory_cache_.make_inventory(monitor, traffic, planned_tenants);
 }
 
 Task<Status> Cluster::confirm_catalog() {
@@ -91,10 +82,6 @@ NodeIds Cluster::rank_pageservers(const proto::TenantRecord& tenant) const {
   for (const auto& shard : tenant.shards()) std::ranges::for_each(shard.pageservers(), add_node);
   for (const catalog::NodePtr& record : node.catalog->list_nodes(kPageServer)) add_node(record->node().id());
   return node_ids;
-}
-
-Status make_missing_tenant_error(const std::string& name) {
-  return make_error(StatusCode::kNotFound, "tenant {:?} does not exist", name);
 }
 
 Task<Status> retry_until(TimePoint deadline, std::function<Task<Status>()> attempt) {

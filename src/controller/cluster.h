@@ -6,13 +6,16 @@
 #include <string>
 
 #include "consensus/quorum.h"
-#include "controller/placement/inventory.h"
+#include "controller/placement/inventory_cache.h"
 #include "controller/placement/node_monitor.h"
 #include "controller/tenant/parameter_validator.h"
+#include "controller/tenant/retention.h"
 #include "node/catalog_proof.h"
 #include "node/node.h"
 
 namespace baton::controller {
+
+class OperationExecutor;
 
 using OptionalTenant = std::optional<proto::TenantRecord>;
 
@@ -27,6 +30,7 @@ class Cluster {
   NodeMonitor monitor;
   baton::node::CatalogProof catalog_proof{node};
   ParameterValidator validator;
+  OperationExecutor* operations = nullptr;
   /// No tenant is created on fewer keepers.
   int64_t min_keeper_count = 0;
   std::shared_ptr<const TrafficMap> traffic = std::make_shared<TrafficMap>();
@@ -108,11 +112,12 @@ class Cluster {
   [[nodiscard]] NodeIds rank_pageservers(const proto::TenantRecord& tenant) const;
 
   std::multiset<TimelineId> busy_timelines_;
+  mutable InventoryCache inventory_cache_{*node.catalog};
   /// Concurrent writes share etcd's disk syncs.
   asio::thread_pool etcd_pool_{32};
 };
 
-/// Marks a tenant that a request is working on, so that the repairer does not resume that work.
+/// Marks an ended timeline that an operation is advancing, so that the repairer does not repeat that work.
 class BusyTimeline {
  public:
   BusyTimeline(Cluster& cluster, TimelineId timeline)
@@ -124,8 +129,6 @@ class BusyTimeline {
   std::multiset<TimelineId>& timelines_;
   std::multiset<TimelineId>::iterator position_;
 };
-
-Status make_missing_tenant_error(const std::string& name);
 
 /// Repeats `attempt`, which returns a Task<Status>, while its error is retryable and `deadline` is ahead.
 Task<Status> retry_until(TimePoint deadline, std::function<Task<Status>()> attempt);

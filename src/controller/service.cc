@@ -2,23 +2,25 @@
 
 #include "common/crypto.h"
 #include "console/console.h"
+#include "controller/api/audit_log.h"
+#include "controller/api/server.h"
+#include "controller/backup/backup_service.h"
 #include "controller/etcd_maintenance.h"
 #include "controller/event_collector.h"
+#include "controller/operation/cluster_environment.h"
+#include "controller/operation/reconciler.h"
+#include "controller/operation/requests.h"
 #include "controller/placement/load_monitor.h"
 #include "controller/placement/placement.h"
+#include "controller/placement/split_policy.h"
 #include "controller/recovery/catalog_backup.h"
 #include "controller/recovery/catalog_restoration.h"
-#include "controller/recovery/tenant_recovery.h"
 #include "controller/repair/node_drain.h"
 #include "controller/repair/owner_access.h"
 #include "controller/repair/owner_lag.h"
 #include "controller/repair/repairer.h"
 #include "controller/tenant/deleted_tenants.h"
-#include "controller/tenant/tenant_creation.h"
-#include "controller/tenant/tenant_deletion.h"
 #include "controller/tenant/tenant_flush.h"
-#include "controller/tenant/tenant_split.h"
-#include "controller/tenant/tenant_update.h"
 #include "controller/tenant/tombstones.h"
 
 namespace baton::controller {
@@ -79,43 +81,58 @@ class ControllerService : public node::Service {
   explicit ControllerService(Settings& settings)
       : repair_options_(read_repair_options(settings)),
         compaction_interval_(settings.get_duration("etcd_compaction_interval", 5min)),
+        backup_interval_(settings.get_duration("backup_interval", 5min)),
+        audit_upload_interval_(settings.get_duration("audit_upload_interval", 10min)),
         load_window_(settings.get_duration("load_window", 5min)),
+        max_shard_bytes_(settings.get_size("max_shard_size", 128 * kGiB)),
         min_keeper_count_(settings.get_integer("min_keepers", kKeeperCount, 1, kKeeperCount)),
         etcd_endpoints_(settings.get_list("etcd")) {
+    if (backup_interval_ < 1s) settings.reject("backup_interval", "the minimum is 1s");
     if (load_window_ < 3s || load_window_ > 5min)
       settings.reject("load_window", "it must be from 3s to 5min");
+    if (max_shard_bytes_ < 32 * kMiB) settings.reject("max_shard_size", "the minimum is 32MB");
+    if (audit_upload_interval_ < 1s) settings.reject("audit_upload_interval", "the minimum is 1s");
     if (compaction_interval_ < 100ms) settings.reject("etcd_compaction_interval", "the minimum is 100ms");
   }
 
   Status start(node::Node& node) override {
     cluster_ = std::make_unique<Cluster>(node);
     cluster_->min_keeper_count = min_keeper_count_;
+    environment_ = make_cluster_environment(*cluster_);
+    operations_ = std::make_unique<OperationExecutor>(*environment_, node.get_id());
+    cluster_->operations = operations_.get();
+    node.router->add_async_handler<proto::CheckExecutorRequest>(
+        std::bind_front(check_executor, cluster_.get()));
     add_operation(create_tenant);
-    add_operation(update_tenant);
     add_operation(delete_tenant);
-    add_operation(list_deleted_tenants);
     add_operation(flush_tenant);
     add_operation(split_tenant);
     add_operation(drain_node);
     add_operation(back_up_catalog_now);
     add_operation(restore_catalog);
     add_operation(recover_tenant);
-    add_operation(restore_tenant);
+    api::add_api_handlers(*cluster_);
     console::add_console_routes(node, etcd_endpoints_);
     election_ = std::make_unique<LeaderElection>(*cluster_);
+    backup_ = std::make_unique<BackupService>(*cluster_, *election_, backup_interval_);
     repairer_ = std::make_unique<Repairer>(*cluster_, *election_, repair_options_);
     spawn(node.executor, initialize_catalog(cluster_.get()));
+    spawn(node.executor, reconcile_operations(cluster_.get(), election_.get()));
     spawn(node.executor, back_up_catalog(cluster_.get(), election_.get()));
+    spawn(node.executor, complete_restorations(cluster_.get(), election_.get()));
+    spawn(node.executor, split_large_tenants(cluster_.get(), election_.get(), max_shard_bytes_));
     spawn(node.executor, monitor_load(cluster_.get(), election_.get(), load_window_));
     spawn(node.executor, replace_lagging_owners(cluster_.get(), election_.get()));
     spawn(node.executor, replace_owners_without_object_storage(cluster_.get(), election_.get()));
     spawn(node.executor, sweep_tombstones(cluster_.get(), election_.get()));
+    spawn(node.executor, api::archive_audit_log(cluster_.get(), election_.get(), audit_upload_interval_));
     spawn(node.executor, collect_events(cluster_.get()));
     spawn(node.executor, compact_etcd_history(cluster_.get(), election_.get(), compaction_interval_));
     spawn(node.executor, repair_full_etcd(cluster_.get()));
     return OkStatus();
   }
 
+  void collect_metrics(metrics::Snapshot& snapshot) const override { backup_->collect_metrics(snapshot); }
   void collect_waits(std::vector<Wait>& waits) const override {
     cluster_->catalog_proof.collect_waits(waits);
   }
@@ -137,11 +154,17 @@ class ControllerService : public node::Service {
 
   RepairOptions repair_options_;
   Duration compaction_interval_;
+  Duration backup_interval_;
+  Duration audit_upload_interval_;
   Duration load_window_;
+  uint64_t max_shard_bytes_;
   int64_t min_keeper_count_;
   std::vector<std::string> etcd_endpoints_;
   std::unique_ptr<Cluster> cluster_;
+  std::unique_ptr<OperationEnvironment> environment_;
+  std::unique_ptr<OperationExecutor> operations_;
   std::unique_ptr<LeaderElection> election_;
+  std::unique_ptr<BackupService> backup_;
   std::unique_ptr<Repairer> repairer_;
 };
 

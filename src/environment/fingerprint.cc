@@ -4,6 +4,7 @@
 #include "environment/fingerprint.h"
 
 #include <absl/cleanup/cleanup.h>
+#include <absl/strings/match.h>
 #include <absl/strings/str_split.h>
 #include <gnu/libc-version.h>
 #include <langinfo.h>
@@ -155,6 +156,33 @@ Fingerprint fingerprint_file(const fs::path& installation, const Resource& resou
   return content.ok() ? Fingerprint(compute_digest(*content)) : std::nullopt;
 }
 
+std::string read_all_time_zones(const fs::path& installation) {
+  std::set<fs::path> paths = {installation / "share/timezonesets/Default"};
+  std::error_code error;
+  for (fs::recursive_directory_iterator file(installation / "share/timezone", error), end; file != end;
+       file.increment(error)) {
+    if (file->is_regular_file(error)) paths.insert(file->path());
+  }
+  std::string content;
+  for (const fs::path& path : paths)
+    content += path.lexically_relative(installation).string() + read_file(path).value_or("");
+  return content;
+}
+
+/// PostgreSQL tries `name` as an abbreviation, which may refer to a zone, then as a file, then as a POSIX
+/// rule.
+std::string read_time_zone(const fs::path& installation, const std::string& name) {
+  const auto read_source = [&](Kind kind, const std::string& file_name) {
+    return read_file(find_source_file(installation, {kind, file_name})).value_or("");
+  };
+  for (const auto line : absl::StrSplit(read_source(Requirement::TIME_ZONE_ABBREVIATIONS, "Default"), '\n')) {
+    const std::vector<std::string> fields = absl::StrSplit(line, absl::ByAnyChar(" \t"), absl::SkipEmpty());
+    if (fields.size() >= 2 && absl::EqualsIgnoreCase(fields[0], name))
+      return fields[1] + read_source(Requirement::TIME_ZONE, fields[1]);
+  }
+  return read_source(Requirement::TIME_ZONE, name);
+}
+
 }  // namespace
 
 Fingerprint compute_fingerprint(const fs::path& installation, const Resource& resource) {
@@ -174,6 +202,9 @@ Fingerprint compute_fingerprint(const fs::path& installation, const Resource& re
       return digest_locale(LC_TIME_MASK, resource.name, sample_day_and_month_names);
     case Requirement::ICU_LOCALE:
       return fingerprint_icu_locale(resource.name);
+    case Requirement::TIME_ZONE_RULES:
+      return compute_digest(resource.name == kAllTimeZones ? read_all_time_zones(installation)
+                                                           : read_time_zone(installation, resource.name));
     default:
       return fingerprint_file(installation, resource);
   }

@@ -38,6 +38,21 @@ TEST_F(FingerprintTest, TimeZoneNameIgnoresCase) {
   EXPECT_EQ(read_fingerprint(Requirement::TIME_ZONE, "Asia"), std::nullopt);
 }
 
+TEST_F(FingerprintTest, ChangedZoneAffectsOnlyItselfItsAbbreviationAndTheSetOfAllZones) {
+  install_file("share/timezone/Asia/Almaty", "+06");
+  install_file("share/timezone/Asia/Tokyo", "+09");
+  install_file("share/timezonesets/Default", "# Comment\nALMT Asia/Almaty # Comment\nJST\t32400\n");
+  std::map<std::string, Fingerprint> fingerprints;
+  for (const char* name : {"asia/almaty", "almt", kAllTimeZones, "Asia/Tokyo", "JST", "UTC+3"})
+    fingerprints[name] = read_fingerprint(Requirement::TIME_ZONE_RULES, name);
+  install_file("share/timezone/Asia/Almaty", "+05");
+  std::set<std::string> changed_names;
+  for (const auto& [name, fingerprint] : fingerprints) {
+    if (read_fingerprint(Requirement::TIME_ZONE_RULES, name) != fingerprint) changed_names.insert(name);
+  }
+  EXPECT_EQ(changed_names, (std::set<std::string>{"asia/almaty", "almt", kAllTimeZones}));
+}
+
 TEST_F(FingerprintTest, ReplacedTextSearchFileHasAnotherFingerprintAndStamp) {
   const Resource resource = {Requirement::TEXT_SEARCH_FILE, "street.syn"};
   install_file("share/tsearch_data/street.syn", "abc");

@@ -13,6 +13,8 @@ namespace {
 using proto::Requirement;
 
 constexpr int kMaxEntryCount = 4096;
+/// PostgreSQL's TZ_STRLEN_MAX.
+constexpr size_t kMaxTimeZoneNameBytes = 255;
 
 template <class Field, class Predicate>
 void erase_elements(Field* field, Predicate predicate) {
@@ -52,6 +54,7 @@ std::string describe_resource(const Requirement& entry) {
       {Requirement::EXTENSION, "extension"},
       {Requirement::LIBRARY, "library"},
       {Requirement::TIME_ZONE, "time zone"},
+      {Requirement::TIME_ZONE_RULES, "definition of time zone"},
       {Requirement::TIME_ZONE_ABBREVIATIONS, "time zone abbreviation file"},
       {Requirement::TEXT_SEARCH_FILE, "text search file"}};
   const auto description = descriptions.find(entry.kind());
@@ -105,6 +108,17 @@ bool is_locale_category(Kind kind) {
 void add_locale(Kind kind, std::string_view name, Resources& resources) {
   if (!name.empty() && name != "C" && name != "POSIX" && !name.starts_with("C."))
     resources.insert({kind, std::string(name)});
+}
+
+void add_character_classes(std::string_view name, Resources& resources) {
+  if (name.starts_with("C.")) resources.insert({Requirement::LOCALE_CTYPE, std::string(name)});
+}
+
+void add_time_zone_rules(std::string_view name, Resources& resources) {
+  if (name.empty() || name.size() > kMaxTimeZoneNameBytes || name.find('.') != std::string_view::npos ||
+      absl::AsciiStrToLower(std::string(name)) == "utc")
+    return;
+  resources.insert({Requirement::TIME_ZONE_RULES, std::string(name)});
 }
 
 void add_setting_locale(std::string_view name, std::string_view value, Resources& resources) {

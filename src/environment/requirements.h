@@ -38,6 +38,9 @@ inline constexpr uint32_t kSettingsOwner = UINT32_MAX;
 /// The parameter that names the agent whose machine replaces the recorded fingerprints.
 inline constexpr const char* kUpgradeAgentParameter = "baton.upgrade_agent";
 
+/// The name of the TIME_ZONE_RULES of a conversion whose zone is not constant.
+inline constexpr const char* kAllTimeZones = "*";
+
 /// The parameters whose resources have a fingerprint.
 inline constexpr std::array<std::pair<const char*, Kind>, 3> kLocaleParameters = {
     {{"lc_monetary", proto::Requirement::LOCALE_MONETARY},
@@ -53,6 +56,10 @@ Resources list_owned_resources(const proto::Requirements& requirements, uint32_t
 bool is_locale_category(Kind kind);
 /// Ignores the locales C, POSIX and C.UTF-8, which PostgreSQL also treats as unversioned.
 void add_locale(Kind kind, std::string_view name, Resources& resources);
+/// Adds the LC_CTYPE of a locale such as C.UTF-8, which add_locale ignores.
+void add_character_classes(std::string_view name, Resources& resources);
+/// Adds what a conversion with the zone argument `name` depends on. Ignores UTC and names that no file has.
+void add_time_zone_rules(std::string_view name, Resources& resources);
 /// Adds what PostgreSQL reads from the machine for the parameter `name` with `value`.
 void add_setting_resources(std::string_view name, std::string_view value, Resources& resources);
 /// The same for kLocaleParameters alone.

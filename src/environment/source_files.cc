@@ -67,6 +67,7 @@ fs::path find_source_file(const fs::path& installation, const Resource& resource
     case Requirement::LIBRARY:
       return find_library(installation, name);
     case Requirement::TIME_ZONE:
+    case Requirement::TIME_ZONE_RULES:
       return find_ignoring_case(installation / "share/timezone", fs::path(name).relative_path());
     case Requirement::TIME_ZONE_ABBREVIATIONS:
       return installation / ("share/timezonesets/" + name);

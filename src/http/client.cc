@@ -16,7 +16,7 @@
 namespace baton::http {
 namespace {
 
-constexpr size_t kMaxIdleSessionCount = 64;
+constexpr size_t kMaxIdleSessionCount = 256;
 constexpr long kConnectTimeoutMs = 2000;
 constexpr long kBufferBytes = 256 * kKiB;
 constexpr int64_t kMaxReservedBytes = kGiB;
@@ -129,7 +129,7 @@ class Transfer {
     curl_easy_setopt(handle_, CURLOPT_PATH_AS_IS, 1L);
     curl_easy_setopt(handle_, CURLOPT_CUSTOMREQUEST, request_.method.c_str());
     curl_easy_setopt(handle_, CURLOPT_NOBODY, request_.method == "HEAD" ? 1L : 0L);
-    if (request_.method == "PUT" || request_.method == "POST") {
+    if (request_.method == "PUT" || request_.method == "POST" || request_.method == "PATCH") {
       curl_easy_setopt(handle_, CURLOPT_POSTFIELDS, request_.body.empty() ? "" : request_.body.data());
       curl_easy_setopt(handle_, CURLOPT_POSTFIELDSIZE_LARGE, static_cast<curl_off_t>(request_.body.size()));
       curl_easy_setopt(handle_, CURLOPT_MAX_SEND_SPEED_LARGE,

@@ -142,6 +142,9 @@ class Connection : public Exchange {
   bool reject_request(int status, const std::string& cause) {
     should_keep_alive_ = false;
     send_response({status, {{"content-type", "text/plain"}}, cause + "\n"});
+    // A client that is still sending would get a reset instead of the response.
+    const TimePoint deadline = Clock::now() + 1s;
+    while (Clock::now() < deadline && receive_input(deadline)) input_.clear();
     return false;
   }
 

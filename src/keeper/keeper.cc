@@ -50,6 +50,7 @@ Keeper::Keeper(Options options, Environment& environment)
                    .handle_progress =
                        [this] {
                          verifier_.run_next_step();
+                         bucket_witness_.run_next_step();
                          poller_.request_heartbeats();
                        }}),
       certificates_(options_, environment, store_, [this](Log& log) { synchronizer_.request_sync(log); }),
@@ -70,6 +71,8 @@ Keeper::Keeper(Options options, Environment& environment)
                      },
                  .handle_tenant = [this](const proto::TenantRecord& tenant) { handle_tenant(tenant); },
                  .handle_evidence = [this] { synchronizer_.reconsider_logs(); }}),
+      bucket_witness_(options_, environment, store_, verifier_, exclusions_,
+                      [this] { synchronizer_.reconsider_logs(); }),
       membership_(options_, store_, verifier_,
                   [this](Log& log) {
                     handle_log_change(log);
@@ -80,7 +83,8 @@ Keeper::Keeper(Options options, Environment& environment)
                   }),
       poller_(options_, environment, store_, verifier_, membership_, exclusions_, certificates_,
               std::bind_front(&Synchronizer::handle_answer, &synchronizer_)),
-      prover_(options_, environment, store_, verifier_, poller_, [this] { synchronizer_.reconsider_logs(); }),
+      prover_(options_, environment, store_, verifier_, bucket_witness_, poller_,
+              [this] { synchronizer_.reconsider_logs(); }),
       synchronizer_(options_, environment, store_, poller_, prover_, certificates_, membership_, uploader_,
                     background_rate_, [this](Log& log) {
                       handle_log_change(log);
@@ -92,6 +96,7 @@ Status Keeper::start() {
   for (const auto& [timeline, log] : store_.get_logs()) log->expected_readers.reset();
   exclusions_.start();
   RETURN_IF_ERROR(verifier_.start());
+  bucket_witness_.run_next_step();
   for (const auto& [timeline, log] : store_.get_logs()) {
     silence_detector_.add_restored_log(*log, environment_.get_time());
     uploader_.add_log(*log);
@@ -110,6 +115,7 @@ void Keeper::tick() {
   space_manager_.tick();
   store_.get_journal().tick();
   verifier_.tick();
+  bucket_witness_.run_next_step();
   if (verifier_.has_listed_tenants()) exclusions_.discard_unused_entries();
   synchronizer_.tick();
   poller_.tick();

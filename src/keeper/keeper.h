@@ -129,6 +129,7 @@ class Keeper {
   Uploader uploader_;
   SpaceManager space_manager_;
   DiskVerifier verifier_;
+  BucketWitness bucket_witness_;
   Membership membership_;
   PeerPoller poller_;
   LogProver prover_;

@@ -5,6 +5,8 @@
 #include "keeper/node_environment.h"
 #include "keeper/serving/tenant_metrics.h"
 #include "node/catalog_peers.h"
+#include "node/disk_monitor.h"
+#include "node/tenant_exchange.h"
 #include "runtime/metrics.h"
 
 namespace baton::keeper {
@@ -78,13 +80,18 @@ class KeeperService : public node::Service {
     node.catalog->add_tenant_listener([this](catalog::TenantPtr previous, catalog::TenantPtr current) {
       asio::post(node_->executor, [this, previous, current] { apply_tenant_change(previous, current); });
     });
+    node::add_tenant_exchange_handler(node);
+    disk_monitor_.emplace(node);
     spawn(node.executor, run_ticks());
     spawn(node.executor, poll_peer_catalogs());
     return OkStatus();
   }
 
   [[nodiscard]] bool is_recovering() const override { return keeper_->is_recovering(); }
-  [[nodiscard]] Status check_health() const override { return keeper_->check_health(); }
+  [[nodiscard]] Status check_health() const override {
+    RETURN_IF_ERROR(keeper_->check_health());
+    return disk_monitor_->check_health();
+  }
 
   void collect_metrics(metrics::Snapshot& snapshot) const override {
     collect_tenant_metrics(*keeper_, *node_->catalog, snapshot);
@@ -259,6 +266,7 @@ class KeeperService : public node::Service {
   node::Node* node_ = nullptr;
   std::unique_ptr<NodeEnvironment> environment_;
   std::unique_ptr<Keeper> keeper_;
+  std::optional<node::DiskMonitor> disk_monitor_;
   std::unique_ptr<ColdLogs> cold_logs_;
   bool is_stopped_ = false;
 };

@@ -11,6 +11,7 @@ namespace baton::log_client {
 namespace {
 
 constexpr uint32_t kMaxReadBytes = 4 * kMiB;
+constexpr int kMaxSizeHalvingCount = 4;
 /// Added to a read's own wait. A frozen keeper delays page reads by this much.
 constexpr Duration kReplyTimeout = 700ms;
 /// How long the rotation after empty reads skips the keeper that last timed out.
@@ -172,7 +173,6 @@ Task<StatusOr<LogReader::Chunk>> LogReader::read_from_keepers(Lsn lsn, Duration 
   proto::ReadWalRequest request;
   request.set_timeline(timeline_.value);
   request.set_start_lsn(lsn.value);
-  request.set_max_bytes(kMaxReadBytes);
   request.set_wait_ms(to_milliseconds(wait));
   if (lsn == end_lsn_) request.set_previous_term(end_term_);
   request.set_is_local_only(archive_.has_value());
@@ -182,11 +182,14 @@ Task<StatusOr<LogReader::Chunk>> LogReader::read_from_keepers(Lsn lsn, Duration 
   bool is_trimmed_anywhere = false;
   for (size_t attempt = 0; attempt < keepers_.size(); ++attempt, ++keeper_index_) {
     const std::string address = keepers_[keeper_index_ % keepers_.size()].address();
+    request.set_max_bytes(kMaxReadBytes >> size_halving_count_);
+    const TimePoint start_time = Clock::now();
     auto response =
         co_await client_->call_with_payload<proto::ReadWalReply>(address, request, wait + reply_timeout_);
     if (response.ok()) {
       handle_access_(true);
       has_probe_answer_.reset();
+      if (size_halving_count_ > 0 && Clock::now() < start_time + kReplyTimeout / 2) --size_halving_count_;
       reply_timeout_ = std::max<Duration>(kReplyTimeout, reply_timeout_ * 15 / 16);
       commit_lsn_ = std::max(commit_lsn_, Lsn(response->message.commit_lsn()));
       if (response->payload.empty()) {
@@ -203,6 +206,7 @@ Task<StatusOr<LogReader::Chunk>> LogReader::read_from_keepers(Lsn lsn, Duration 
     is_trimmed_everywhere &= absl::IsOutOfRange(error);
     is_trimmed_anywhere |= absl::IsOutOfRange(error);
     if (absl::IsDeadlineExceeded(error)) {
+      size_halving_count_ = kMaxSizeHalvingCount;
       unresponsive_address_ = address;
       unresponsive_until_ = Clock::now() + kUnresponsiveKeeperDelay;
     }

@@ -46,6 +46,12 @@ class LogReader {
             TimelineId timeline, const proto::Configuration& configuration, std::string zone);
 
   void set_configuration(const proto::Configuration& configuration);
+  /// Continues the WAL that another reader has read up to `lsn`, so that the keepers can detect a fork.
+  void set_previous_end(Lsn lsn, Term term) {
+    end_lsn_ = lsn;
+    end_term_ = term.value;
+  }
+  [[nodiscard]] const Executor& get_executor() const { return client_->get_executor(); }
 
   /// `handler` is told after each round of requests whether any keeper answered it, also during a read that
   /// object storage then serves.
@@ -78,6 +84,8 @@ class LogReader {
   std::string unresponsive_address_;
   TimePoint unresponsive_until_;
   Duration reply_timeout_;
+  /// How often the size of a read is halved, so that a slow reader gets its replies within the timeout.
+  int size_halving_count_ = 0;
   /// Whether a keeper has answered the probe that followed the last round of timeouts.
   std::shared_ptr<bool> has_probe_answer_;
   Lsn commit_lsn_;

@@ -29,12 +29,16 @@ struct ModelLog {
   }
 
   [[nodiscard]] proto::StoredEnds make_report(size_t size_bytes) const {
-    const proto::TermStart& entry = consensus::find_end_term(state.history(), Lsn(kStartLsn + size_bytes));
     proto::StoredEnds report;
-    proto::CommittedPosition& end = *report.add_ends();
-    end.set_lsn(kStartLsn + size_bytes);
-    end.set_term(entry.term());
-    end.set_nonce(entry.nonce());
+    report.add_ends();
+    for (uint64_t lsn = kStartLsn + 1; lsn <= kStartLsn + size_bytes; ++lsn) {
+      const proto::TermStart& entry = consensus::find_end_term(state.history(), Lsn(lsn));
+      proto::CommittedPosition end;
+      end.set_lsn(lsn);
+      end.set_term(entry.term());
+      end.set_nonce(entry.nonce());
+      advance_position(*report.mutable_ends(0), end);
+    }
     return report;
   }
 
@@ -76,7 +80,7 @@ RC_GTEST_PROP(StoredEndsTest, RestoredLogIsCurrentExactlyIfEveryStoreAnswersWith
         }
         reports[store] = all_reports[store];
         is_behind |= !log.wal.starts_with(wal);
-        is_forked |= !log.wal.starts_with(wal) && wal.size() <= log.wal.size();
+        is_forked |= !log.wal.starts_with(wal) && !wal.starts_with(log.wal);
       }
       const Verdict verdict = compare_with_stores(log.state, stores, reports);
       RC_ASSERT((verdict.get_kind() == Verdict::kBehind) == is_behind);

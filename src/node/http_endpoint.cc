@@ -15,6 +15,8 @@ namespace {
 
 constexpr Duration kEventLoopTimeout = 3s;
 constexpr http::ServerLimits kLimits = {.max_connection_count = 64, .max_body_bytes = 0, .idle_timeout = 30s};
+/// A client that waits for an operation keeps its connection.
+constexpr http::ServerLimits kApiLimits = {.max_connection_count = 512, .max_body_bytes = 64 * kKiB};
 
 /// Prometheus sends the token as a bearer token; a browser sends it as the password of any user.
 bool has_token(const http::ServerRequest& request, const std::string& token) {
@@ -52,6 +54,8 @@ Task<metrics::Snapshot> collect_metrics(const Node* node, const Service* service
                      get_cluster_feature_level());
   snapshot.add_gauge("baton_node_is_recovering", "1 until the node has caught up on every tenant", {},
                      service->is_recovering());
+  snapshot.add_gauge("baton_node_is_healthy", "0 while the node answers but counts as down", {},
+                     service->check_health().ok());
   snapshot.add_gauge("baton_node_is_catalog_current", "0 while the node works from its cached catalog", {},
                      node->catalog->is_current());
   std::error_code error;
@@ -65,8 +69,13 @@ Task<metrics::Snapshot> collect_metrics(const Node* node, const Service* service
 }
 
 struct Endpoint {
-  [[nodiscard]] StatusOr<http::Response> answer_request(const http::Exchange& exchange) const {
+  [[nodiscard]] StatusOr<http::Response> answer_request(http::Exchange& exchange) const {
     const http::ServerRequest& request = exchange.get_request();
+    if (node.api_handler && request.path.starts_with("/v1/")) {
+      std::string body(request.content_length, '\0');
+      RETURN_IF_ERROR(exchange.read_body(body));
+      return node.api_handler(exchange, std::move(body));
+    }
     if (request.method != "GET" && request.method != "HEAD")
       return make_text_response(405, "only GET and HEAD are allowed");
     if (request.path == "/health")
@@ -134,7 +143,8 @@ Status start_http_endpoint(Node& node, const Service& service, const NodeOptions
                              {"content-security-policy", "default-src 'self'; frame-ancestors 'none'"}});
     exchange.send_response(response);
   };
-  http::start_server(std::move(listener), kLimits, handle_exchange, {.context = std::move(tls_context)});
+  http::start_server(std::move(listener), node.api_handler ? kApiLimits : kLimits, handle_exchange,
+                     {.context = std::move(tls_context)});
   return OkStatus();
 }
 

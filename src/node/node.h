@@ -19,6 +19,10 @@
 #include "runtime/metrics.h"
 #include "runtime/settings.h"
 
+namespace baton::http {
+class Exchange;
+}  // namespace baton::http
+
 namespace baton::node {
 
 /// What every role's process has. It lives until the process exits, which runs no destructors.
@@ -52,6 +56,8 @@ struct Node {
   /// Service::start may add handlers of GET requests, by path. They receive the query, run on the
   /// connection's own thread and may block.
   std::map<std::string, std::function<StatusOr<http::Response>(const http::Fields&)>> http_routes;
+  /// Likewise, for every request below /v1/, with its body. It authenticates requests itself.
+  std::function<http::Response(const http::Exchange&, std::string)> api_handler;
 
   [[nodiscard]] const std::string& get_id() const { return record.node().id(); }
 };

@@ -16,6 +16,8 @@ bool is_encrypted_or_local(const std::string& url) {
   return is_loopback_host(parse_address(authority).value_or(HostPort{authority}).host);
 }
 
+}  // namespace
+
 object_store::S3Options read_object_store_options(Settings& settings) {
   object_store::S3Options options = {.endpoint = settings.get_required_string("object_store.endpoint"),
                                      .bucket = settings.get_required_string("object_store.bucket"),
@@ -50,8 +52,6 @@ object_store::S3Options read_object_store_options(Settings& settings) {
   }
   return options;
 }
-
-}  // namespace
 
 HostPort read_address(Settings& settings, const std::string& key) {
   const auto address = parse_address(settings.get_required_string(key));

@@ -34,6 +34,9 @@ struct NodeOptions {
 /// Records invalid values in `settings`.
 NodeOptions read_node_options(const std::string& role, Settings& settings);
 
+/// Reads the keys "object_store.*".
+object_store::S3Options read_object_store_options(Settings& settings);
+
 /// Returns the required key "etcd". Only a loopback endpoint may be unencrypted.
 std::vector<std::string> read_etcd_endpoints(Settings& settings);
 

@@ -29,7 +29,7 @@ class ConcurrencyLimiter {
 
  private:
   static constexpr double kMinLimit = 8;
-  static constexpr double kMaxLimit = 256;
+  static constexpr double kMaxLimit = 1024;
 
   std::mutex mutex_;
   std::condition_variable slot_released_;

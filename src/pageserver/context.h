@@ -9,9 +9,12 @@
 #include "pageserver/fair_pool.h"
 #include "pageserver/options.h"
 #include "pageserver/store/view_reader.h"
+#include "pageserver/swap_priority.h"
 #include "runtime/metrics.h"
 
 namespace baton::pageserver {
+
+class Distributor;
 
 /// What the timelines of one page server share. Thread-safe; lives until the process exits.
 /// Each kind of blocking work has its own pool, so that an object storage outage or a long compaction
@@ -25,6 +28,7 @@ struct Context {
   std::string zone;
   catalog::CatalogCache* catalog = nullptr;
   catalog::EtcdClient* etcd = nullptr;
+  Distributor* distributor = nullptr;
   /// As node::CatalogProof::check_current.
   std::function<Task<Status>()> prove_catalog;
   const std::filesystem::path timeline_directory;
@@ -35,26 +39,29 @@ struct Context {
   ValueCache values;
   const Storage storage;
 
-  /// Local reads and redo.
+  /// Redo processes, and the disk reads that no io_uring takes.
   FairPool read_pool{"ps-read", 16};
   /// Object requests that a client waits for.
-  FairPool download_pool{"ps-download", 48};
+  FairPool download_pool{"ps-download", 48, 0, 512};
   /// Manifests, uploads and deletions.
   FairPool upload_pool{"ps-upload", 16};
   /// Downloads that nothing waits for.
-  FairPool warming_pool{"ps-warm", 4, 10};
+  FairPool warming_pool{"ps-warm", 4, 10, 24};
   FairPool seal_pool;
   FairPool startup_pool;
   FairPool compaction_pool;
   /// Set when a manifest was found rolled back, so that the registry attaches the idle shards too.
   std::atomic<bool> should_check_manifests = false;
+  SwapList swaps;
   prometheus::Counter& rollback_counter = metrics::get_counter(
       "baton_pageserver_manifest_rollbacks_total", "Manifests found older than this node had seen them");
   std::atomic<size_t> attached_timeline_count = 0;
 };
 
-/// Runs `read` on worker threads until it no longer misses. The downloads that an attempt lacks run
-/// concurrently, so a batch costs about two object storage round trips whatever its size.
-Task<Status> read_with_io(Context* context, ViewPtr view, std::function<Status(ViewReader&)> read);
+/// Repeats `read`, on the caller's event loop or on a worker thread, until it no longer misses. The ranges
+/// that an attempt lacks are fetched concurrently. `missing_ranges` are those of an attempt with
+/// IoMode::kNonBlocking.
+Task<Status> read_with_io(Context* context, ViewPtr view, std::function<Status(ViewReader&)> read,
+                          std::vector<MissingRange> missing_ranges = {});
 
 }  // namespace baton::pageserver

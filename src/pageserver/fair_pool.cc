@@ -24,6 +24,10 @@ void FairPool::submit_job(TimelineId timeline, std::function<void()> job) {
     auto& queue = queues_[timeline];
     if (queue.empty()) rotation_.push_back(timeline);
     queue.push_back(std::move(job));
+    if (++job_count_ > thread_count_ && thread_count_ < max_thread_count_) {
+      ++thread_count_;
+      added_threads_.emplace_back([this] { threads_.attach(); });
+    }
   }
   asio::post(threads_, [this] { run_next_job(); });
 }
@@ -47,6 +51,8 @@ void FairPool::run_next_job() {
   }
   lock.unlock();
   job();
+  lock.lock();
+  --job_count_;
 }
 
 }  // namespace baton::pageserver

@@ -71,7 +71,7 @@ StatusOr<TimelineId> FamilyCheck::find_family(const TenantRecord& tenant) {
     if (const auto entry = families_.find(tenant.timeline()); entry != families_.end()) return entry->second;
   }
   const ShardKey key{TimelineId(tenant.timeline()), {0, static_cast<uint32_t>(tenant.shards_size())}};
-  const StatusOr<StoredManifest> stored = read_manifest(*context_.objects, to_string(key));
+  const StatusOr<StoredManifest> stored = read_manifest_or_header(*context_.objects, to_string(key));
   if (absl::IsNotFound(stored.status())) return TimelineId();
   RETURN_IF_ERROR(stored.status());
   const std::lock_guard lock(mutex_);

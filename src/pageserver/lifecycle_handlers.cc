@@ -138,15 +138,16 @@ class LifecycleHandlers {
       CO_RETURN_IF_ERROR(co_await context_.upload_pool.run(
           timeline, [&] { return restore_split_shards(*context_.objects, *source); }));
     }
-    CO_ASSIGN_OR_RETURN(const Lsn start_lsn,
-                        co_await create_shard({timeline, {0, shard_count}}, source, point));
-    std::vector<Task<StatusOr<Lsn>>> creations;
-    for (ShardId shard{1, shard_count}; shard.index < shard_count; ++shard.index) {
-      creations.push_back(
-          create_shard({timeline, shard}, source,
-                       {start_lsn, std::nullopt, point.tail_lsn, point.tail_wal, point.sealed_position}));
-    }
-    for (const StatusOr<Lsn>& shard_lsn : co_await await_all(std::move(creations))) {
+    std::vector<ShardKey> keys = {{timeline, {0, shard_count}}};
+    CO_ASSIGN_OR_RETURN(auto start_lsns, co_await create_manifests(keys, source, point));
+    CO_ASSIGN_OR_RETURN(const Lsn start_lsn, start_lsns.front());
+    keys.clear();
+    for (ShardId shard{1, shard_count}; shard.index < shard_count; ++shard.index)
+      keys.push_back({timeline, shard});
+    point.lsn = start_lsn;
+    point.time_us.reset();
+    CO_ASSIGN_OR_RETURN(start_lsns, co_await create_manifests(keys, source, point));
+    for (const StatusOr<Lsn>& shard_lsn : start_lsns) {
       CO_RETURN_IF_ERROR(shard_lsn.status());
       if (*shard_lsn != start_lsn) {
         co_return make_error(StatusCode::kInternal, "the shards of timeline {} start at both {} and {}",
@@ -168,9 +169,15 @@ class LifecycleHandlers {
         [](const proto::TenantRecord& tenant) { return tenant.state() == proto::TenantRecord::ACTIVE; });
   }
 
-  Task<StatusOr<Lsn>> create_shard(ShardKey key, catalog::TenantPtr source, BranchPoint point) {
-    if (source) return create_branch_shard(&context_, node_.client.get(), key, std::move(source), point);
-    return context_.upload_pool.run(key.timeline, [this, key] { return template_.create_shard(key); });
+  Task<StatusOr<std::vector<StatusOr<Lsn>>>> create_manifests(std::vector<ShardKey> keys,
+                                                              catalog::TenantPtr source, BranchPoint point) {
+    if (source) co_return co_await create_branch_shards(&context_, node_.client.get(), keys, source, point);
+    std::vector<Task<StatusOr<Lsn>>> creations;
+    creations.reserve(keys.size());
+    for (const ShardKey& key : keys)
+      creations.push_back(
+          context_.upload_pool.run(key.timeline, [this, key] { return template_.create_shard(key); }));
+    co_return co_await await_all(std::move(creations));
   }
 
   node::Node& node_;

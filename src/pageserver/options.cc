@@ -20,11 +20,13 @@ Options Options::read(Settings& settings) {
   Options options;
   options.cache_bytes = get_size("cache_size", options.cache_bytes, 4 * kMiB);
   options.page_cache_bytes = get_size("page_cache_size", options.page_cache_bytes, 0);
-  options.index_cache_bytes = get_size("index_cache_size", options.index_cache_bytes, kMiB);
+  options.index_cache_bytes = get_size("index_cache_size", options.index_cache_bytes, 64 * kKiB);
   options.memtable_bytes = get_size("memtable_size", options.memtable_bytes, 64 * kKiB);
   options.total_memtable_bytes = get_size("total_memtable_size", options.total_memtable_bytes, kMiB);
   options.manifest_history_layer_count = settings.get_integer(
       "manifest_history_layers", static_cast<int64_t>(options.manifest_history_layer_count), 1, 1'000'000);
+  options.manifest_edit_layer_count = settings.get_integer(
+      "manifest_edit_layers", static_cast<int64_t>(options.manifest_edit_layer_count), 1, 1'000'000);
   options.seal_interval = settings.get_duration("seal_interval", options.seal_interval);
   options.idle_timeout = settings.get_duration("idle_timeout", options.idle_timeout);
   options.deletion_delay = settings.get_duration("deletion_delay", options.deletion_delay);

@@ -16,6 +16,7 @@ struct Options {
   uint64_t memtable_bytes = 32 * kMiB;
   uint64_t total_memtable_bytes = 2 * kGiB;
   size_t manifest_history_layer_count = 256;
+  size_t manifest_edit_layer_count = 128;
   Duration seal_interval = 30s;
   Duration idle_timeout = 30s;
   Duration deletion_delay = 60s;

@@ -6,6 +6,7 @@
 
 #include "common/compression.h"
 #include "pageserver/admission_control.h"
+#include "pageserver/timeline/hot_ranges.h"
 #include "runtime/metrics.h"
 
 namespace baton::pageserver {
@@ -16,11 +17,15 @@ constexpr uint32_t kMaxShardCount = 4096;
 constexpr int kMaxReadAttemptCount = 3;
 /// Reply bytes that a connection may leave unread.
 constexpr size_t kMaxPendingOutputBytes = 64 * kMiB;
+/// The compaction task wakes after this many excess block reads.
+constexpr uint64_t kExcessReadBatchCount = 1024;
 
 using KeyList = absl::InlinedVector<PageKey, 16>;
 
 struct ReadMetrics {
   prometheus::Counter& pages = metrics::get_counter("baton_pageserver_pages_total", "Pages served");
+  prometheus::Counter& block_reads = metrics::get_counter(
+      "baton_pageserver_block_reads_total", "Layer blocks that the served pages were built from");
   prometheus::Counter& deferred_pages =
       metrics::get_counter("baton_pageserver_deferred_pages_total",
                            "Requested pages that could not be served from memory at once");
@@ -104,6 +109,13 @@ Task<Status> repair_view(TimelinePtr timeline, Status error) {
   co_return OkStatus();
 }
 
+Task<StatusOr<proto::HeatMap>> get_heat_map(Registry* registry, proto::GetHeatMapRequest request) {
+  const TimelinePtr timeline = registry->find_timeline(
+      {TimelineId(request.timeline()), {request.shard_index(), request.shard_count()}});
+  if (!timeline) co_return proto::HeatMap();
+  co_return co_await run_on(timeline->executor, encode_heat_map(timeline));
+}
+
 class ReadHandlers {
  public:
   ReadHandlers(Context& context, Registry& registry) : context_(context), registry_(registry) {}
@@ -116,8 +128,13 @@ class ReadHandlers {
       return shed_request("the client is not reading its replies");
     }
     thread_local const auto pages = std::make_unique_for_overwrite<char[]>(kMaxBlockCount * kPageSize);
-    if (try_read(target,
-                 [&](ViewReader& reader, Lsn lsn) { return reader.read_pages(keys, lsn, pages.get()); })) {
+    const TimelinePtr timeline = registry_.find_timeline(target.key);
+    if (timeline && !keys.empty()) timeline->heat.record_read(keys.front());
+    std::vector<MissingRange> missing_ranges;
+    const auto read = [&](ViewReader& reader, Lsn lsn) {
+      return read_pages(reader, target.key, keys, lsn, pages.get());
+    };
+    if (try_read(timeline, target, read, &missing_ranges)) {
       send_pages(responder, {pages.get(), keys.size() * kPageSize}, request.accepts_compression());
       return OkStatus();
     }
@@ -125,7 +142,8 @@ class ReadHandlers {
       return shed_request("too many reads are waiting");
     }
     spawn(responder.get_connection()->get_executor(),
-          serve_deferred_pages(responder, target, std::move(keys), request.accepts_compression()));
+          serve_deferred_pages(responder, target, std::move(keys), request.accepts_compression(),
+                               std::move(missing_ranges)));
     return OkStatus();
   }
 
@@ -133,7 +151,8 @@ class ReadHandlers {
     ASSIGN_OR_RETURN(const ReadTarget target, ReadTarget::parse(request));
     ASSIGN_OR_RETURN(const PageKey fork, parse_fork(request.fork()));
     proto::RelationSize size;
-    if (try_read(target, [&](ViewReader& reader, Lsn lsn) { return read_size(reader, fork, lsn, size); })) {
+    if (try_read(registry_.find_timeline(target.key), target,
+                 [&](ViewReader& reader, Lsn lsn) { return read_size(reader, fork, lsn, size); })) {
       responder.reply(size);
       return OkStatus();
     }
@@ -157,6 +176,24 @@ class ReadHandlers {
     get_metrics().pages.Increment(static_cast<double>(page_count));
   }
 
+  Status read_pages(ViewReader& reader, const ShardKey& shard, const KeyList& keys, Lsn lsn, char* output) {
+    RETURN_IF_ERROR(reader.read_pages(keys, lsn, output));
+    get_metrics().block_reads.Increment(static_cast<double>(reader.get_block_read_count()));
+    // The pages of a batch share their disk reads, so it counts as one page.
+    const size_t read_count = reader.get_block_read_count() / std::max<size_t>(keys.size(), 1);
+    if (read_count > kTargetBlockReadCount && reader.has_waited_for_io())
+      record_excess_reads(shard, read_count - kTargetBlockReadCount);
+    return OkStatus();
+  }
+
+  void record_excess_reads(const ShardKey& shard, uint64_t read_count) {
+    const TimelinePtr timeline = registry_.find_timeline(shard);
+    if (!timeline) return;
+    const uint64_t total_count = timeline->compaction.excess_read_count += read_count;
+    if (total_count % kExcessReadBatchCount < read_count)
+      asio::post(timeline->executor, [timeline] { timeline->changed.notify_all(); });
+  }
+
   static Status read_size(ViewReader& reader, const PageKey& fork, Lsn lsn, proto::RelationSize& size) {
     ASSIGN_OR_RETURN(const std::optional<uint32_t> block_count, reader.read_relation_size(fork, lsn));
     size.set_exists(block_count.has_value());
@@ -166,25 +203,29 @@ class ReadHandlers {
 
   /// The fast path: no coroutine, no other thread and no allocation.
   template <class Read>
-  bool try_read(const ReadTarget& target, Read read) {
-    const TimelinePtr timeline = registry_.find_timeline(target.key);
+  bool try_read(const TimelinePtr& timeline, const ReadTarget& target, Read read,
+                std::vector<MissingRange>* missing_ranges = nullptr) {
     if (!timeline) return false;
     const std::optional<ReadSnapshot> snapshot = timeline->gate.try_get_snapshot(target.not_modified_since);
     if (!snapshot) return false;
     ViewReader reader(context_.storage, *snapshot->view, IoMode::kNonBlocking);
-    return read(reader, std::min(target.request_lsn, snapshot->ingested_lsn)).ok();
+    const bool is_read = read(reader, std::min(target.request_lsn, snapshot->ingested_lsn)).ok();
+    if (missing_ranges != nullptr) *missing_ranges = reader.take_missing_ranges();
+    return is_read;
   }
 
-  Task<> serve_deferred_pages(rpc::Responder responder, ReadTarget target, KeyList keys,
-                              bool should_compress) {
+  Task<> serve_deferred_pages(rpc::Responder responder, ReadTarget target, KeyList keys, bool should_compress,
+                              std::vector<MissingRange> missing_ranges) {
     const TimePoint start_time = Clock::now();
     std::unique_ptr<char[]> pages;
     const Status status = co_await read_when_ingested(
         &context_, &registry_, target.key, target.not_modified_since,
         [&](ViewReader& reader, Lsn ingested_lsn) {
           if (!pages) pages = std::make_unique_for_overwrite<char[]>(keys.size() * kPageSize);
-          return reader.read_pages(keys, std::min(target.request_lsn, ingested_lsn), pages.get());
-        });
+          return read_pages(reader, target.key, keys, std::min(target.request_lsn, ingested_lsn),
+                            pages.get());
+        },
+        std::move(missing_ranges));
     status.ok() ? send_pages(responder, {pages.get(), keys.size() * kPageSize}, should_compress)
                 : responder.fail(status);
     deferred_reads_.release(target.key.timeline, keys.size());
@@ -235,16 +276,21 @@ Task<StatusOr<TimelineSnapshot>> wait_for_lsn(Context* context, Registry* regist
 }
 
 Task<Status> read_when_ingested(Context* context, Registry* registry, ShardKey key, Lsn lsn,
-                                std::function<Status(ViewReader&, Lsn)> read) {
+                                std::function<Status(ViewReader&, Lsn)> read,
+                                std::vector<MissingRange> missing_ranges) {
   Status status;
   for (int attempt = 0; attempt < kMaxReadAttemptCount; ++attempt) {
     CO_ASSIGN_OR_RETURN(const TimelineSnapshot snapshot, co_await wait_for_lsn(context, registry, key, lsn));
-    ViewReader reader(context->storage, *snapshot.view, IoMode::kNonBlocking);
-    status = read(reader, snapshot.ingested_lsn);
+    status = make_miss();
+    if (missing_ranges.empty()) {
+      ViewReader reader(context->storage, *snapshot.view, IoMode::kNonBlocking);
+      status = read(reader, snapshot.ingested_lsn);
+      missing_ranges = reader.take_missing_ranges();
+    }
     if (is_miss(status)) {
-      status = co_await read_with_io(context, snapshot.view, [&](ViewReader& io_reader) {
-        return read(io_reader, snapshot.ingested_lsn);
-      });
+      const auto read_snapshot = [&](ViewReader& reader) { return read(reader, snapshot.ingested_lsn); };
+      status =
+          co_await read_with_io(context, snapshot.view, read_snapshot, std::exchange(missing_ranges, {}));
     }
     if (!absl::IsNotFound(status) && !is_local_layer_lost(status)) co_return status;
     CO_RETURN_IF_ERROR(co_await run_on(snapshot.timeline->executor, repair_view(snapshot.timeline, status)));
@@ -254,6 +300,7 @@ Task<Status> read_when_ingested(Context* context, Registry* registry, ShardKey k
 
 void add_read_handlers(rpc::Router& router, Context& context, Registry& registry) {
   const auto handlers = std::make_shared<ReadHandlers>(context, registry);
+  router.add_async_handler<proto::GetHeatMapRequest>(std::bind_front(get_heat_map, &registry));
   router.add_handler<proto::GetPagesRequest, rpc::Access::kTimeline>(
       [handlers](const rpc::Responder& responder, proto::GetPagesRequest&& request, std::string_view) {
         if (const Status status = handlers->handle_pages(responder, request); !status.ok())

@@ -1,11 +1,16 @@
 #include "pageserver/service.h"
 
+#include "backup/jobs.h"
 #include "node/catalog_proof.h"
+#include "node/disk_monitor.h"
 #include "node/object_storage.h"
+#include "pageserver/backup/backup_handlers.h"
+#include "pageserver/distribution/distributor.h"
 #include "pageserver/read_handlers.h"
 #include "pageserver/store/postgres_redo.h"
 #include "pageserver/stored_ends_handler.h"
 #include "pageserver/timeline_handlers.h"
+#include "protocol/fleet.pb.h"
 
 namespace baton::pageserver {
 namespace {
@@ -21,7 +26,7 @@ class PageServer final : public node::Service {
       return make_error(StatusCode::kInvalidArgument, "a page server needs object storage");
     ASSIGN_OR_RETURN(const PostgresRuntime runtime, PostgresRuntime::open(options_.postgres_user));
     context_ = std::make_unique<Context>(
-        options_, node.data_directory, node.object_store,
+        options_, node.data_directory, backup::make_fallback_store(node.object_store, node.secret),
         std::make_unique<PostgresRedo>(runtime, std::max<Duration>(options_.idle_timeout, 1s)));
     node_ = &node;
     context_->node_id = node.get_id();
@@ -30,6 +35,11 @@ class PageServer final : public node::Service {
     context_->etcd = &*node.etcd;
     context_->prove_catalog = [this, &node] { return run_on(node.executor, prove_catalog(&node)); };
     template_ = std::make_unique<TenantTemplate>(context_->storage, runtime, node.data_directory / "initdb");
+    distributor_ = std::make_unique<Distributor>(
+        *context_, node::start_event_loops("ps-feed", options_.ingest_thread_count),
+        node.secret.get_cluster_credential());
+    context_->distributor = distributor_.get();
+    distributor_->add_handler(*node.router);
     registry_ = std::make_unique<Registry>(*context_, node);
     RETURN_IF_ERROR(registry_->start());
 
@@ -39,12 +49,19 @@ class PageServer final : public node::Service {
     add_state_handlers(*node.router, *context_, *registry_);
     add_stored_ends_handler(*node.router, *context_, *registry_);
     add_role_handlers(node, *context_, *registry_);
+    add_backup_handlers(node);
     add_lifecycle_handlers(node, *context_, *registry_, *template_);
+    node.router->add_handler<proto::SwapNotice>(
+        [this](const rpc::Responder&, proto::SwapNotice&& notice, auto) {
+          context_->swaps.record_notice(TimelineId(notice.timeline()), Clock::now());
+        });
+    disk_monitor_.emplace(node);
     spawn(node::start_event_loops("ps-cache", 1).front(), sweep_cache());
     return OkStatus();
   }
 
   [[nodiscard]] bool is_recovering() const override { return registry_->is_recovering(); }
+  [[nodiscard]] Status check_health() const override { return disk_monitor_->check_health(); }
   void collect_metrics(metrics::Snapshot& snapshot) const override { registry_->collect_metrics(snapshot); }
   void collect_waits(std::vector<Wait>& waits) const override {
     if (catalog_proof_) catalog_proof_->collect_waits(waits);
@@ -72,7 +89,9 @@ class PageServer final : public node::Service {
   const node::Node* node_ = nullptr;
   std::unique_ptr<Context> context_;
   std::unique_ptr<TenantTemplate> template_;
+  std::unique_ptr<Distributor> distributor_;
   std::unique_ptr<Registry> registry_;
+  std::optional<node::DiskMonitor> disk_monitor_;
   /// Created when history first expires.
   std::optional<node::CatalogProof> catalog_proof_;
 };

@@ -1,9 +1,12 @@
 #include <boost/asio/use_future.hpp>
 
+#include "common/lost_data.h"
 #include "pageserver/read_handlers.h"
 #include "pageserver/remote/restoration.h"
 #include "pageserver/timeline_handlers.h"
 #include "protocol/planned_swap.pb.h"
+#include "protocol/shard_warming.pb.h"
+#include "protocol/wal_distribution.pb.h"
 #include "wal/replication_files.h"
 #include "wal/startup/startup.h"
 
@@ -12,6 +15,7 @@ namespace {
 
 constexpr Duration kFlushTimeout = 60s;
 constexpr Duration kIngesterPollInterval = 2ms;
+constexpr Duration kWarmingStartDelay = 2ms;
 
 proto::TimelineStatus get_status(const Timeline& timeline) {
   proto::TimelineStatus status;
@@ -83,6 +87,12 @@ Task<bool> start_rollback_repair(TimelinePtr timeline) {
   co_return !absl::IsDataLoss(timeline->sync.error);
 }
 
+/// An operator may reset the setting before the restored tenant has ever started.
+bool may_lack_commits(const proto::TenantRecord& tenant) {
+  return tenant.settings().contains(kDataLostAfterParameter) ||
+         (!tenant.former_timelines().empty() && tenant.previous_settings().contains(kDataLostAfterParameter));
+}
+
 class StateHandlers {
  public:
   StateHandlers(Context& context, Registry& registry) : context_(context), registry_(registry) {}
@@ -104,6 +114,10 @@ class StateHandlers {
       }
       state = request.is_replica() ? timeline->ingester->get_replica_state()
                                    : timeline->ingester->get_primary_state();
+      // The checkpoint shows whether this is the timeline's first term.
+      if (!request.is_replica() && may_lack_commits(*timeline->tenant) &&
+          timeline->ingester->get_checkpoint_redo_lsn() < Lsn(timeline->tenant->start_lsn()))
+        state = wal::skip_xid_epochs(*state);
       requirements_file = timeline->ingester->get_file_content(wal::kRequirementsFile);
       co_return OkStatus();
     }));
@@ -113,7 +127,7 @@ class StateHandlers {
     };
     const auto scope = request.is_minimal() ? wal::ArchiveScope::kMinimal : wal::ArchiveScope::kComplete;
     CO_ASSIGN_OR_RETURN(wal::Startup startup, co_await context_.startup_pool.run(key.timeline, [&] {
-      return wal::build_startup(*state, reader, scope, request.keeps_clean_stop());
+      return wal::build_startup(*state, reader, scope);
     }));
     rpc::Response<proto::StartupReply> response{.payload = std::move(startup.archive)};
     response.message.set_term_start_wal(std::move(startup.term_start_wal));
@@ -164,6 +178,23 @@ class StateHandlers {
     co_return status;
   }
 
+  Task<StatusOr<proto::WarmingStatus>> warm_shard(proto::WarmShardRequest request) {
+    CO_ASSIGN_OR_RETURN(const ShardKey key, parse_shard(request.timeline(), request.shard()));
+    proto::WarmingStatus status;
+    CO_RETURN_IF_ERROR(co_await run_on_timeline(key, Lsn(), [&](TimelinePtr timeline) -> Task<Status> {
+      timeline->is_move_target = timeline->get_role() == Role::kUnassigned;
+      // The warming task updates is_warming once it has run.
+      timeline->changed.notify_all();
+      co_await sleep_for(kWarmingStartDelay);
+      const SyncState& sync = timeline->sync;
+      status.set_is_warm(!timeline->is_warming &&
+                         (sync.is_manifest_current || sync.is_object_storage_failing));
+      status.set_is_object_storage_failing(sync.is_object_storage_failing);
+      co_return OkStatus();
+    }));
+    co_return status;
+  }
+
   Task<StatusOr<proto::IngestPositions>> list_ingest_positions(proto::ListIngestPositionsRequest) {
     proto::IngestPositions positions;
     for (const TimelinePtr& timeline : registry_.list_timelines()) {
@@ -176,6 +207,14 @@ class StateHandlers {
       entry.set_ingested_lsn(ingested_lsn.value);
     }
     co_return positions;
+  }
+
+  Task<StatusOr<proto::IngestedLsn>> get_ingested_lsn(proto::GetIngestedLsnRequest request) {
+    CO_ASSIGN_OR_RETURN(const ShardKey key, parse_shard(request.timeline(), request.shard()));
+    proto::IngestedLsn reply;
+    if (const TimelinePtr timeline = registry_.find_timeline(key))
+      reply.set_lsn(timeline->gate.get_ingested_lsn().value);
+    co_return reply;
   }
 
   Task<StatusOr<proto::TimelineStatus>> flush_timeline(proto::FlushTimelineRequest request) {
@@ -222,8 +261,11 @@ void add_state_handlers(rpc::Router& router, Context& context, Registry& registr
       std::bind_front(&StateHandlers::get_database_size, handlers));
   router.add_async_handler<proto::GetTimelineStatusRequest, rpc::Access::kTimeline>(
       std::bind_front(&StateHandlers::get_timeline_status, handlers));
+  router.add_async_handler<proto::WarmShardRequest>(std::bind_front(&StateHandlers::warm_shard, handlers));
   router.add_async_handler<proto::ListIngestPositionsRequest>(
       std::bind_front(&StateHandlers::list_ingest_positions, handlers));
+  router.add_async_handler<proto::GetIngestedLsnRequest>(
+      std::bind_front(&StateHandlers::get_ingested_lsn, handlers));
   router.add_async_handler<proto::FlushTimelineRequest>(
       std::bind_front(&StateHandlers::flush_timeline, handlers));
 }

@@ -8,7 +8,7 @@ namespace {
 
 using proto::StoredEnds;
 
-constexpr uint32_t kMaxShardCount = 64;
+constexpr uint32_t kMaxShardCount = 256;
 
 void add_manifest_ends(const proto::Manifest& manifest, StoredEnds& report) {
   *report.add_ends() = manifest.read_position();

@@ -33,7 +33,7 @@ Options read_options(Settings& settings) {
       .relay_thread_count =
           static_cast<size_t>(settings.get_integer("relay_threads", default_thread_count, 1, 256)),
       .max_relay_utilization =
-          static_cast<double>(settings.get_integer("max_relay_utilization_percent", 70, 1, 100)) / 100,
+          static_cast<double>(settings.get_integer("max_relay_utilization_percent", 90, 1, 100)) / 100,
       .max_connections = static_cast<size_t>(settings.get_integer("max_connections", 20'000, 1, 1'000'000)),
       .max_starting_connections =
           static_cast<size_t>(settings.get_integer("max_starting_connections", 8'000, 2, 1'000'000)),

@@ -7,6 +7,9 @@
 #include <sys/socket.h>
 
 #include <array>
+#include <ctime>
+
+#include "runtime/metrics.h"
 
 namespace baton::proxy {
 namespace {
@@ -15,6 +18,7 @@ constexpr int kKeepaliveProbeCount = 3;
 /// PostgreSQL's own maximum. libpq may read only this much of a larger record, and an asynchronous client
 /// then waits on its socket for bytes that OpenSSL has already buffered.
 constexpr long kMaxTlsRecordBytes = 8192;
+constexpr size_t kMaxBatchBytes = 15 * kMaxTlsRecordBytes;
 
 Status make_tls_error(std::string_view operation, const std::filesystem::path& path) {
   std::array<char, 256> cause{};
@@ -68,6 +72,11 @@ StatusOr<TlsContext> load_tls_context(const std::filesystem::path& certificate_f
       SSL_CTX_check_private_key(context.get()) != 1) {
     return make_tls_error("tls_key_file", key_file);
   }
+  std::tm expiry_time{};
+  ASN1_TIME_to_tm(X509_get0_notAfter(SSL_CTX_get0_certificate(context.get())), &expiry_time);
+  metrics::get_gauge("baton_proxy_certificate_expiry_seconds",
+                     "The Unix time at which tls_certificate_file expires")
+      .Set(static_cast<double>(timegm(&expiry_time)));
   SSL_CTX_set_alpn_select_cb(context.get(), select_application_protocol, nullptr);
   return context;
 }
@@ -132,6 +141,12 @@ size_t Transport::read_socket(std::span<char> output) {
 }
 
 size_t Transport::write_socket(std::string_view data) {
+  if (batch_plaintext_bytes_ == 0) return send_bytes(data);
+  batch_records_.append(data);
+  return data.size();
+}
+
+size_t Transport::send_bytes(std::string_view data) {
   if (!is_writable_ || has_failed_) return 0;
   const ssize_t result = send(socket_.get(), data.data(), data.size(), MSG_DONTWAIT | MSG_NOSIGNAL);
   is_writable_ = result == static_cast<ssize_t>(data.size());
@@ -166,6 +181,10 @@ size_t Transport::write(std::string_view data) {
   if (tls_ == nullptr) return write_socket(data);
   size_t total_bytes = 0;
   while (is_writable_ && !has_failed_ && total_bytes < data.size()) {
+    if (batch_plaintext_bytes_ > 0 || data.size() - total_bytes > kMaxTlsRecordBytes) {
+      total_bytes += write_record_batch(data.substr(total_bytes));
+      continue;
+    }
     size_t size_bytes = 0;
     const int result = SSL_write_ex(tls_.get(), &data[total_bytes], data.size() - total_bytes, &size_bytes);
     if (result != 1) {
@@ -175,6 +194,24 @@ size_t Transport::write(std::string_view data) {
     total_bytes += size_bytes;
   }
   return total_bytes;
+}
+
+size_t Transport::write_record_batch(std::string_view data) {
+  if (batch_plaintext_bytes_ == 0) {
+    data = data.substr(0, kMaxBatchBytes);
+    batch_plaintext_bytes_ = data.size();
+    batch_records_.reserve(data.size() + kKiB);
+    while (!data.empty() && !has_failed_) {
+      size_t size_bytes = 0;
+      has_failed_ = SSL_write_ex(tls_.get(), data.data(), data.size(), &size_bytes) != 1;
+      if (has_failed_) ERR_clear_error();
+      data.remove_prefix(size_bytes);
+    }
+  }
+  batch_records_.erase(0, send_bytes(batch_records_));
+  if (!batch_records_.empty() || has_failed_) return 0;
+  batch_records_.shrink_to_fit();
+  return std::exchange(batch_plaintext_bytes_, 0);
 }
 
 bool Transport::check_tls_retry(int result) {

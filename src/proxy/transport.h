@@ -73,11 +73,17 @@ class Transport {
   static const BIO_METHOD* get_bio_method();
   size_t read_socket(std::span<char> output);
   size_t write_socket(std::string_view data);
+  size_t send_bytes(std::string_view data);
+  /// Encrypts several records for one system call. Returns their plaintext size once all are sent, else 0.
+  size_t write_record_batch(std::string_view data);
   /// Returns whether the failed TLS operation only has to wait for the socket.
   bool check_tls_retry(int result);
 
   FileDescriptor socket_;
   std::unique_ptr<SSL, decltype(&SSL_free)> tls_{nullptr, SSL_free};
+  /// The unsent records of a batch, and the size of the whole batch's plaintext, which is 0 without one.
+  std::string batch_records_;
+  size_t batch_plaintext_bytes_ = 0;
   const Duration silence_timeout_;
   Duration next_check_delay_{};
   bool is_readable_ = true;

@@ -21,6 +21,9 @@ inline constexpr std::string_view kReplicationFilePrefix = "baton_replication_";
 inline constexpr std::string_view kSlotFilePrefix = "baton_replication_slot_";
 /// Precedes the name of a file of pg_logical/mappings.
 inline constexpr std::string_view kMappingFilePrefix = "baton_replication_mapping_";
+/// Replaces those files in an archive, because creating 120,000 files takes over 10 s. For each, it has the
+/// name without the prefix, a zero byte, the content's size in 4 bytes, and the content.
+inline constexpr const char* kPackedMappingsFile = "baton_packed_mappings";
 /// Precedes the origin's decimal id. The file has the 8 bytes of its remote LSN.
 inline constexpr std::string_view kOriginFilePrefix = "baton_replication_origin_";
 /// Precedes the decimal index of a part of the table of terminated sessions.

@@ -4,13 +4,16 @@ A fault's group is the part of the cluster that it impairs. Faults of different 
 breaking the preconditions of P4; a fault of the group EXCLUSIVE runs alone.
 """
 
+import contextlib
 import time
 from dataclasses import dataclass
 
+import psutil
 import psycopg
 
 from faults.degradation import DEGRADATIONS, degrade_node
 from faults.deployment import QUOTA_TENANT
+from support.processes import find_processes
 
 EXCLUSIVE = "exclusive"
 DIRECTIONS = ["both", "outbound", "inbound"]
@@ -39,6 +42,17 @@ def register_fault(group, hold_seconds=(2, 5), needs_partitions=False, is_repeat
 @register_fault("compute", (0, 1))
 def kill_primary(injector):
     injector.kill_compute(injector.expect_swap())
+
+
+@register_fault("compute", (0, 1))
+def lose_visible_commits(injector):
+    """Stops a primary's WAL, and kills it before a swap fences it. No reply may depend on its last commits."""
+    primary = injector.expect_swap()
+    with contextlib.suppress(psutil.NoSuchProcess):
+        for proposer in find_processes(primary["pid"], "baton proposer"):
+            injector.freeze_process(proposer.pid)
+            time.sleep(0.2)
+            injector.kill_compute(primary)
 
 
 @register_fault("compute")

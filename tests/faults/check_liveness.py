@@ -2,6 +2,7 @@
 
 import dataclasses
 
+from faults import lists
 from faults.history import CLIENT_TIMEOUT, COMMAND_KINDS, UNKNOWN_OUTCOME_ERRORS, Violation
 from faults.schema import BULK_KEY
 
@@ -35,9 +36,15 @@ def may_lack_pages(request, fault):
 
 def may_have_lost_transaction(request, history):
     """A write outside a transaction block is repeated instead. A read may already have shown part of its result."""
-    if not request.is_in_transaction and request.kind != "read":
+    if not request.is_in_transaction and request.kind not in ("read", "list_read"):
         return False
     return history.last_term > request.session_term or get_overlap(request, history.faults) > 0
+
+
+def is_serialization_failure(request):
+    if not request.kind.startswith("list_") or not (request.message or "").startswith("could not serialize access"):
+        return False
+    return request.is_in_transaction and lists.READ_COMMITTED not in map(lists.get_isolation_level, request.keys or ())
 
 
 def is_expected_error(request, history, transactions):
@@ -45,7 +52,7 @@ def is_expected_error(request, history, transactions):
         quota_faults = [fault for fault in history.faults if history.tenant in fault.over_quota_tenants]
         if "temporary_table" in (request.state or ()):
             quota_faults = [f for f in history.faults if f in quota_faults or f.fills_agent_disk]
-        return request.kind not in ("read", "audit") and get_overlap(request, quota_faults) > 0
+        return request.kind not in ("read", "list_read", "audit") and get_overlap(request, quota_faults) > 0
     if request.error == "23514":
         return request.kind in ("write", "commit") and transactions[request.token].write.violates_constraint
     if request.kind == "reuse_token" and request.error in ("23505", "55000"):
@@ -60,7 +67,7 @@ def is_expected_error(request, history, transactions):
     if request.kind == "observe" and request.error in ("23505", "22012"):
         return True
     if request.error == "40001":  # On a replica, this is also a recovery conflict.
-        return request.is_replica or may_have_lost_transaction(request, history)
+        return request.is_replica or is_serialization_failure(request) or may_have_lost_transaction(request, history)
     if (
         request.error == "40P01"
     ):  # The recovery conflict of a reader whose lock blocks replay while it waits for replay.
@@ -69,6 +76,8 @@ def is_expected_error(request, history, transactions):
         return request.kind == "write" and not transactions[request.token].is_committed
     if request.error == "42704" and request.kind == "commit_prepared":  # Already committed, or never prepared.
         return transactions[request.token].is_committed or not transactions[request.token].is_acknowledged()
+    if request.error == "42704":  # check_lists reports a prepared transaction that was lost.
+        return request.kind == "list_commit_prepared"
     return request.error in EXPECTED_ERRORS
 
 
@@ -162,6 +171,9 @@ def check_coverage(history, transactions):
     for name, is_success in predicates.items():
         if (count := sum(map(is_success, history.requests))) < minimum:
             yield Violation("run.too_few_operations", f"{count} {name} succeeded, expected {minimum:.0f}")
+    list_requests = [request for request in history.requests if request.kind.startswith("list_")]
+    if list_requests and not history.final["lists"]:
+        yield Violation("run.too_few_operations", f"{len(list_requests)} list requests committed no append")
     for fault in history.faults:
         if history.tenant in fault.fenced_tenants:
             earlier_term = max((r.term for r in history.requests if r.term and r.end < fault.start), default=0)

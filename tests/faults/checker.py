@@ -8,6 +8,7 @@ import os
 from concurrent.futures import ProcessPoolExecutor
 
 from faults import check_commands, check_content, check_liveness, check_order, check_partitions, check_sessions, slot
+from faults.check_lists import check_lists
 from faults.history import Violation, get_tenant, list_history_names, read_faults, read_history
 from faults.transactions import index_transactions
 
@@ -24,6 +25,7 @@ CHECKS = [
     check_order.check_primary_order,
     check_order.check_observation_order,
     check_order.check_sessions,
+    check_lists,
     check_sessions.check_state,
     check_sessions.check_notifications,
     check_sessions.check_identity,
@@ -56,6 +58,7 @@ def summarize_history(history):
         "requests": len(requests),
         "commits": commit_count,
         "commits_per_second": round(commit_count / max(end - start, 1)),
+        "list_commits": sum(request.kind == "list_commit" and not request.error for request in requests),
         "replica_reads": sum(check_liveness.is_successful_read(request, is_replica=True) for request in requests),
         "terms": len(terms.values) - 1,
         "first_requests_after_swaps": sum(

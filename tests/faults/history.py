@@ -43,6 +43,8 @@ class Request:
     pid: int = None  # pg_backend_pid()
     xid: int = None
     rows: list = None  # [key, version, token, is_intact] of each register read or written.
+    lists: list = None  # [key, items separated by spaces] of each list returned.
+    is_rolled_back: bool = False  # An append that ROLLBACK TO follows.
     value: object = None
     state: dict = None  # The session state that the request sets. A write sets it if it commits.
     notifies: bool = False  # A write that sends its token as a notification.
@@ -88,6 +90,7 @@ class History:
     entries: [key, version, token, term, sequence_value] of each committed register update
     registers: [key, version, token, is_intact] of each updated register
     xact_statuses: [xid, pg_xact_status(xid)] of each id that a client saw
+    lists: [key, items separated by spaces] of each list
     """
 
     tenant: str

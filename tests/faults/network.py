@@ -81,10 +81,11 @@ class NamespaceNetwork:
     def get_command_prefix(self, node_id):
         return ["nsenter", f"--net={self.namespace_paths[node_id]}"]
 
-    def drop_packets(self, table, directions):
+    def drop_packets(self, table, directions, min_size_bytes=0):
         """Drops the packets of each (source nodes, destination nodes) pair. Clients still reach every node."""
         rules = "".join(
-            f"ip saddr {self.format_hosts(sources)} ip daddr {self.format_hosts(destinations)} counter drop;"
+            f"ip saddr {self.format_hosts(sources)} ip daddr {self.format_hosts(destinations)} "
+            f"meta length >= {min_size_bytes} counter drop;"
             for sources, destinations in directions
         )
         chain = f"chain partition {{ type filter hook forward priority 0; {rules} }}"

@@ -14,10 +14,11 @@ from dataclasses import dataclass
 import psycopg
 from psycopg.conninfo import conninfo_to_dict, make_conninfo
 
-from faults import schema
+from faults import lists, schema
 from faults.clients import BulkClient, IdleClient, LoadClient, MixedClient, ProbeClient, ReplicaClient, SharedState
 from faults.commit_clients import DeferredClient, IdlePipelineClient, TemporaryTableClient
 from faults.history import RecordWriter, Request, read_requests
+from faults.list_clients import ListReaderClient, ListWriterClient, ReplicaListClient
 from faults.session import KEEPALIVE_OPTIONS
 from faults.session_clients import CachedSequenceClient, ObserverClient, PinnedClient, PortableClient
 from faults.slot import SlotClient, create_slot, record_remaining_changes
@@ -30,6 +31,7 @@ CLIENT_TYPES = [ProbeClient, MixedClient, MixedClient, IdleClient, IdleClient, I
 CLIENT_TYPES += [PortableClient, PinnedClient, ObserverClient]
 # One of each per process, through alternating proxies.
 SINGLE_CLIENT_TYPES = [DeferredClient, TemporaryTableClient, IdlePipelineClient, CachedSequenceClient]
+SINGLE_CLIENT_TYPES += [ListWriterClient, ListWriterClient, ListWriterClient, ListReaderClient]
 LOAD_PARTITION_COUNT, LOAD_CLIENTS_PER_PROXY = 16, 4
 
 
@@ -92,7 +94,10 @@ def list_placements(target, seed):
         placements += [(ReplicaClient, proxy) for proxy in split_url(target.replica_url)]
     proxies = split_url(target.url)
     random.Random(f"{seed}-{target.get_tenant()}").shuffle(proxies)
-    return placements + list(zip(SINGLE_CLIENT_TYPES, itertools.cycle(proxies)))
+    placements += zip(SINGLE_CLIENT_TYPES, itertools.cycle(proxies))
+    if target.replica_url:
+        placements.append((ReplicaListClient, split_url(target.replica_url)[0]))
+    return placements
 
 
 def run_clients(target, directory, process_index, seed, think_seconds, stop_connection):
@@ -200,6 +205,7 @@ def read_final_state(target, requests, writer):
         statuses = "SELECT xid, pg_xact_status(xid::text::xid8) FROM unnest(%s::bigint[]) xid"
         return {
             "entries": connection.execute(schema.SELECT_ENTRIES).fetchall(),
+            "lists": connection.execute(lists.SELECT_ALL).fetchall(),
             "registers": read_registers(target.url, target.get_schema_name()),
             "xact_statuses": connection.execute(statuses, ["{" + ",".join(map(str, xids)) + "}"]).fetchall(),
         }

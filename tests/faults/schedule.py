@@ -21,6 +21,7 @@ SCENARIOS = {
     "freeze_agent stop_agent kill_proxy freeze_proxy_with_agent",
     "sessions": "kill_successor_during_resolution swap_primary kill_primary_behind_frozen_proxy kill_primary "
     "kill_keeper+kill_successor_during_resolution swap_primary",
+    "early_release": "lose_visible_commits " * 10,
     "keepers": "kill_keeper+kill_primary restore_keeper freeze_keeper+freeze_agent lose_quorum corrupt_keeper "
     "restore_keeper_beside_lagging_keeper",
     "partitions": "partition_proxy_with_agent partition_minority partition_keeper+partition_agent "

@@ -4,6 +4,8 @@ A write increments the versions of some registers and logs one entry for each, u
 The final entries therefore give each register's order of writes, and checking needs no search.
 """
 
+from faults import lists
+
 HOT_KEY_COUNT = 6
 KEY_COUNT = 20_000  # About 8 MB, several times the shared_buffers of the tenants with small caches.
 BULK_KEY = KEY_COUNT  # Its writes also replace the content of the table bulk.
@@ -138,6 +140,7 @@ CREATE FUNCTION get_session_state() RETURNS json LANGUAGE sql RETURN json_build_
   'cursor', (SELECT min(name) FROM pg_cursors WHERE is_holdable),
   'channel', (SELECT min(channel) FROM pg_listening_channels() channel));
 ANALYZE register;
+{lists.CREATE_OBJECTS}
 """
 
 IDENTITY_FIELDS = "'term', baton.get_term(), 'postmaster', pg_postmaster_start_time(), 'pid', pg_backend_pid()"

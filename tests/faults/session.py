@@ -12,7 +12,7 @@ import time
 import psycopg
 from psycopg.pq import ConnStatus, DiagnosticField, ExecStatus, PGconn, TransactionStatus
 
-from faults import schema
+from faults import lists, schema
 from faults.history import CLIENT_TIMEOUT, CONNECTION_LOST, Request
 
 CLIENT_TIMEOUT_SECONDS = 60
@@ -191,7 +191,10 @@ class Session:
         if result.status != ExecStatus.FATAL_ERROR:
             if request.kind == "observe" and not result.ntuples:  # The write has deleted its ticket.
                 request.value = "committed"
-            if result.ntuples and result.nfields and (payload := result.get_value(0, 0)):
+            if request.kind in lists.STATEMENT_KINDS:
+                rows = range(result.ntuples)
+                request.lists = [[int(result.get_value(row, 0)), result.get_value(row, 1).decode()] for row in rows]
+            elif result.ntuples and result.nfields and (payload := result.get_value(0, 0)):
                 store_payload(request, payload)
             return
         fields = (DiagnosticField.SQLSTATE, DiagnosticField.SEVERITY_NONLOCALIZED, DiagnosticField.MESSAGE_PRIMARY)

@@ -57,6 +57,7 @@ class HistoryBuilder:
     def get_rules(self):
         registers = {key: [key, version, token, True] for key, version, token, _, _ in sorted(self.entries)}
         final = {"entries": self.entries, "registers": registers.values(), "xact_statuses": self.xact_statuses.items()}
+        final["lists"] = []
         requests = sorted(self.requests, key=lambda request: request.start)
         return {violation.rule for violation in find_violations(History("main", requests, self.faults, final))}
 

@@ -121,6 +121,7 @@ bool parse_manifest(std::string_view input) {
   proto::Manifest manifest;
   if (decode_stored_message(input, manifest).ok()) return false;
   if (!manifest.ParseFromArray(input.data(), static_cast<int>(input.size()))) return false;
+  if (!ManifestSnapshot("", ManifestSnapshot::list_layers(manifest)).expand_edit(manifest).ok()) return false;
   object_store::MemoryStore objects;
   const ShardKey key{TimelineId(1), {0, 1}};
   BATON_CHECK(write_manifest(objects, to_string(key), manifest, std::nullopt).ok());
@@ -152,6 +153,7 @@ std::vector<std::string> make_manifests() {
     layer.set_size_bytes(120);
     layer.set_index_offset(50);
   }
+  manifest.add_layer_references()->set_layer_count(1);
   return {manifest.SerializeAsString()};
 }
 

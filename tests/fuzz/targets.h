@@ -24,11 +24,15 @@ extern const Target kJournalTarget;
 extern const Target kLayerIndexTarget;
 extern const Target kLayerBlockTarget;
 extern const Target kManifestTarget;
+extern const Target kBackupBatchTarget;
 extern const Target kWalStreamTarget;
 extern const Target kWalRecordTarget;
+extern const Target kShardWalTarget;
 extern const Target kRequestRecordTarget;
+extern const Target kApiRequestTarget;
 
 inline const std::map<std::string, const Target*> kTargets = {{"rpc_frame", &kRpcFrameTarget},
+                                                              {"api_request", &kApiRequestTarget},
                                                               {"link_batch", &kLinkBatchTarget},
                                                               {"startup_packet", &kStartupPacketTarget},
                                                               {"session_message", &kSessionMessageTarget},
@@ -36,8 +40,10 @@ inline const std::map<std::string, const Target*> kTargets = {{"rpc_frame", &kRp
                                                               {"layer_index", &kLayerIndexTarget},
                                                               {"layer_block", &kLayerBlockTarget},
                                                               {"manifest", &kManifestTarget},
+                                                              {"backup_batch", &kBackupBatchTarget},
                                                               {"wal_stream", &kWalStreamTarget},
                                                               {"wal_record", &kWalRecordTarget},
+                                                              {"shard_wal", &kShardWalTarget},
                                                               {"request_record", &kRequestRecordTarget}};
 
 /// Aborts unless `part` lies within `whole`.

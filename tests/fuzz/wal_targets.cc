@@ -6,6 +6,7 @@
 #include "targets.h"
 #include "wal/ingest/cluster_state.h"
 #include "wal/native/native_redo.h"
+#include "wal/record/byte_reader.h"
 #include "wal/redo/page_delta.h"
 #include "wal/testing/test_timeline.h"
 #include "wal/testing/workload.h"
@@ -84,14 +85,18 @@ class RedoSink : public VersionSink {
   std::set<PageKey> keys_;
 };
 
-bool ingest_record(std::string_view input) {
-  if (input.size() < sizeof(RecordPrefix)) return false;
+std::string encode_record(std::string_view input) {
   const auto prefix = load_value<RecordPrefix>(input.data());
   Encoder encoder = *get_workload().encoder;
   encoder.add_record(prefix.resource_manager, prefix.info, prefix.xid, input.substr(sizeof(prefix)));
+  return encoder.get_wal();
+}
+
+bool ingest_record(std::string_view input) {
+  if (input.size() < sizeof(RecordPrefix)) return false;
   const std::unique_ptr<Ingester> ingester = Ingester::restore(get_workload().snapshot).value();
   RedoSink sink;
-  if (!ingester->ingest(encoder.get_wal(), sink).ok()) return false;
+  if (!ingester->ingest(encode_record(input), sink).ok()) return false;
   // A record that was accepted must not leave a state that the next start refuses.
   BATON_CHECK(Ingester::restore(ingester->make_snapshot()).ok());
   return true;
@@ -102,6 +107,37 @@ std::vector<std::string> make_records() {
   for (const auto& [type, sample] : get_workload().samples) {
     // Some records cannot be repeated, such as the creation of a database.
     if (ingest_record(sample)) seeds.push_back(sample);
+  }
+  return seeds;
+}
+
+struct DiscardingSink : VersionSink {
+  void add_version(const PageKey& /*key*/, const Version& version) override {
+    BATON_CHECK(version.kind <= VersionKind::kRecord);
+  }
+};
+
+/// The input is the end_lsn, the size of the common entries, and both lists of entries.
+bool ingest_share(std::string_view input) {
+  ByteReader reader(input);
+  ShardWal share{.end_lsn = Lsn(reader.read_value<uint64_t>())};
+  share.common_entries = reader.read_counted_array(1);
+  share.own_entries = reader.get_remaining();
+  DiscardingSink sink;
+  return Ingester::restore(get_workload().snapshot).value()->ingest_share(share, sink).ok();
+}
+
+std::vector<std::string> make_shares() {
+  std::vector<std::string> seeds;
+  for (const std::string& record : make_records()) {
+    ShardWal share;
+    Ingester::restore(get_workload().snapshot)
+        .value()
+        ->split(encode_record(record), 1)
+        ->append_share(0, share);
+    seeds.push_back(fmt::format("{}{}{}{}", view_bytes(share.end_lsn),
+                                view_bytes(static_cast<uint32_t>(share.common_entries.size())),
+                                share.common_entries, share.own_entries));
   }
   return seeds;
 }
@@ -144,6 +180,7 @@ std::vector<std::string> make_streams() {
 
 }  // namespace
 
+const Target kShardWalTarget = {ingest_share, make_shares};
 const Target kWalStreamTarget = {parse_stream, make_streams};
 const Target kWalRecordTarget = {ingest_record, make_records};
 

@@ -37,8 +37,9 @@ def test_removing_a_rule_gives_a_counterexample(rule, definitions, tmp_path):
     assert "assertion violated" in check_model(f"{definitions} WITHOUT_{rule}", tmp_path)
 
 
-def test_witnesses_confirm_no_disk_that_has_lost_data(tmp_path):
-    assert is_exhaustive_without_errors(check_model("", tmp_path, "witnesses.pml"))
+@pytest.mark.parametrize("definitions", ["MAX_BATCH=4", "MAX_BATCH=5 HAS_SPARES=0"])
+def test_witnesses_confirm_no_disk_that_has_lost_data(definitions, tmp_path):
+    assert is_exhaustive_without_errors(check_model(definitions, tmp_path, "witnesses.pml"))
 
 
 @pytest.mark.parametrize(
@@ -47,6 +48,8 @@ def test_witnesses_confirm_no_disk_that_has_lost_data(tmp_path):
         "LOCAL_CHECK",
         "ETCD_CHECK",
         "PEER_CHECK",
+        "FIRST_MARKER",
+        "CLEAN_SHUTDOWN_PROOF",
         "INTERRUPTION",
         "DURABLE_INTERRUPTION",
         "CLAIM_OF_STALE_LOG",
@@ -59,7 +62,15 @@ def test_removing_a_witness_rule_gives_a_counterexample(rule, tmp_path):
 
 
 @pytest.mark.parametrize(
-    "definitions", ["REBOOTS=2", "ATOMIC_QUORUMS REBOOTS=4", "ATOMIC_QUORUMS EXCLUSIONS=2", "MEMBERSHIP REBOOTS=1"]
+    "definitions",
+    [
+        "REBOOTS=2",
+        "ATOMIC_QUORUMS REBOOTS=4",
+        "ATOMIC_QUORUMS EXCLUSIONS=2",
+        "MEMBERSHIP REBOOTS=1",
+        "ETCD_RESTORE REBOOTS=1",
+        "ETCD_RESTORE ATOMIC_QUORUMS",
+    ],
 )
 def test_recovery_by_pairs_loses_nothing_with_an_undetected_old_disk(definitions, tmp_path):
     assert is_exhaustive_without_errors(check_model(definitions, tmp_path, "exclusions.pml"))
@@ -73,6 +84,7 @@ def test_recovery_by_pairs_loses_nothing_with_an_undetected_old_disk(definitions
         "WITHOUT_EXCLUSION_IN_QUORUMS ATOMIC_QUORUMS",
         "WITHOUT_COPY ATOMIC_QUORUMS",
         "WITHOUT_ETCD_READ ATOMIC_QUORUMS",
+        "WITHOUT_BUCKET ETCD_RESTORE ATOMIC_QUORUMS",
         "WITHOUT_REVOCATION ATOMIC_QUORUMS",
         "WITHOUT_CONFIRMATION ATOMIC_QUORUMS",
         "WITHOUT_RELEASING_PHASE ATOMIC_QUORUMS",

@@ -7,3 +7,5 @@ if(NOT BATON_SANITIZERS)
   target_link_libraries(simulate PRIVATE PkgConfig::jemalloc)
 endif()
 set_target_properties(simulate PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/bin)
+
+add_subdirectory(operations)

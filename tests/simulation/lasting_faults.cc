@@ -86,6 +86,7 @@ void LastingFaults::lose_disk_around_exclusion() {
   } else {
     excluded.kill();
     world_.run_for(2s);
+    const proto::WitnessRecord old_record = owner.witness_record;
     owner.has_witness_outage = !world_.pick_event(3);
     excluded.start();
     if (world_.pick_event(2)) world_.run_for(500ms);
@@ -94,6 +95,10 @@ void LastingFaults::lose_disk_around_exclusion() {
     world_.run_for(1s);
     write_wal(8 * kKiB);
     excluded.kill();
+    if (world_.pick_event(2)) {
+      world_.record_event("fault_restored_etcd", owner.get_machine_index());
+      owner.witness_record = old_record;
+    }
   }
   crash_compute();
   owner.wipe();

@@ -2,7 +2,8 @@
 """Shows that the simulation finds each bug of planted_bugs.toml. The sources are not modified.
 
 Each bug is compiled from a copy of one source file. Its object file precedes the libraries in the link
-command of `simulate`, so the linker never extracts the original.
+command of `simulate`, so the linker never extracts the original. A bug with `unit_test = "PROGRAM:FILTER"` must
+instead fail that test.
 """
 
 import argparse
@@ -25,9 +26,9 @@ def get_compile_command(source: Path) -> list[str]:
     return shlex.split(next(entry["command"] for entry in entries if Path(entry["file"]) == source))
 
 
-def get_link_command() -> list[str]:
+def get_link_command(program_name: str) -> list[str]:
     commands = subprocess.check_output(
-        ["ninja", "-t", "commands", "-s", "bin/simulate"], cwd=BUILD_DIRECTORY, text=True
+        ["ninja", "-t", "commands", "-s", f"bin/{program_name}"], cwd=BUILD_DIRECTORY, text=True
     )
     return shlex.split(commands.split("&&")[1])
 
@@ -37,29 +38,42 @@ def replace_argument(command: list[str], option: str, value: Path) -> list[str]:
     return [*command[:index], str(value), *command[index + 1 :]]
 
 
-def build_simulator(bug: dict[str, str], directory: Path) -> Path:
-    """Returns the path of a `simulate` in `directory` that has `bug`."""
+def build_program(program_name: str, bug: dict[str, str], directory: Path) -> Path:
+    """Returns the path of a copy of `program_name` in `directory` that has `bug`."""
     source = REPOSITORY / "src" / bug["file"]
     text = source.read_text()
     if text.count(bug["original"]) != 1:
         raise ValueError(f"{source} has {text.count(bug['original'])} occurrences of {bug['original']!r}, expected 1")
-    copy, object_file, program = directory / source.name, directory / "bug.o", directory / "simulate"
+    copy, object_file, program = directory / source.name, directory / "bug.o", directory / program_name
     copy.write_text(text.replace(bug["original"], bug["replacement"]))
     compile_command = replace_argument(replace_argument(get_compile_command(source), "-c", copy), "-o", object_file)
     subprocess.run([*compile_command, "-w"], cwd=BUILD_DIRECTORY, check=True)
-    linker, *link_arguments = replace_argument(get_link_command(), "-o", program)
+    linker, *link_arguments = replace_argument(get_link_command(program_name), "-o", program)
     subprocess.run([linker, str(object_file), *link_arguments], cwd=BUILD_DIRECTORY, check=True)
     return program
 
 
+def find_bug_with_unit_test(name: str, bug: dict[str, str]) -> bool:
+    program_name, test_filter = bug["unit_test"].split(":")
+    with tempfile.TemporaryDirectory(prefix="baton-planted-bug-") as directory:
+        program = build_program(program_name, bug, Path(directory))
+        result = subprocess.run([program, f"--gtest_filter={test_filter}"], capture_output=True, text=True)
+    failures = [line for line in result.stdout.splitlines() if line.startswith("[  FAILED  ]")]
+    print(f"{name}: {failures[0] if failures else 'NOT FOUND'}", flush=True)
+    return bool(failures)
+
+
 def find_bug(name: str, bug: dict[str, str], options: argparse.Namespace) -> bool:
-    """Prints the first failing schedule, and returns whether there was one."""
+    """Prints the first failing schedule or test, and returns whether there was one."""
+    if "unit_test" in bug:
+        return find_bug_with_unit_test(name, bug)
     with tempfile.TemporaryDirectory(prefix="baton-planted-bug-") as directory:
         command = [
-            str(build_simulator(bug, Path(directory))),
+            str(build_program(bug.get("program", "simulate"), bug, Path(directory))),
             f"--count={options.count}",
-            f"--seconds={options.seconds}",
         ]
+        if "program" not in bug:
+            command.append(f"--seconds={options.seconds}")
         result = subprocess.run(command, capture_output=True, text=True)
     is_found = result.returncode != 0 and "seed " in result.stderr
     print(f"{name}: {' '.join(result.stderr.splitlines()) if is_found else 'NOT FOUND'}", flush=True)
@@ -76,7 +90,7 @@ def main() -> int:
     options = parser.parse_args()
     if unknown_names := set(options.names) - set(bugs):
         parser.error(f"unknown bugs: {', '.join(sorted(unknown_names))}")
-    subprocess.run([REPOSITORY / "baton", "build", "simulate"], check=True)
+    subprocess.run([REPOSITORY / "baton", "build", "simulate", "simulate_operations", "keeper_test"], check=True)
     with ThreadPoolExecutor(options.jobs) as executor:
         results = list(executor.map(lambda name: find_bug(name, bugs[name], options), options.names or bugs))
     print(f"found {sum(results)} of {len(results)} planted bugs")

@@ -22,7 +22,7 @@ Counters run_seeds(uint64_t seed_count, std::chrono::seconds fault_duration) {
 }
 
 TEST(SimulationTest, ShortSchedulesKeepEveryInvariantUnderEveryFault) {
-  Counters counters = run_seeds(1000, 3s);
+  Counters counters = run_seeds(1750, 3s);
   for (const std::string_view name : {"client_rollback",
                                       "fault_block_rollback",
                                       "fault_blocked_link",
@@ -39,6 +39,7 @@ TEST(SimulationTest, ShortSchedulesKeepEveryInvariantUnderEveryFault) {
                                       "fault_loss_beside_lagging_keeper",
                                       "fault_loss_around_exclusion",
                                       "fault_rival_tails",
+                                      "tail_relay",
                                       "fault_reboot_beside_dead_keeper",
                                       "fault_returned_disk",
                                       "fault_rotating_dead_keeper",
@@ -81,8 +82,8 @@ TEST(SimulationTest, ShortSchedulesKeepEveryInvariantUnderEveryFault) {
 }
 
 TEST(SimulationTest, LongSchedulesKeepEveryInvariant) {
-  Counters counters = run_seeds(150, 30s);
-  EXPECT_GT(counters["ready"], 750);
+  Counters counters = run_seeds(265, 30s);
+  EXPECT_GT(counters["ready"], 1325);
 }
 
 TEST(SimulationTest, SameSeedGivesSameTrace) {

@@ -45,6 +45,7 @@ void TermDriver::poll_sequence() {
       for (const auto& request : sequence_.get_election().take_requests(now)) send_vote(request);
     } else if (sequence_.is_replicating()) {
       drivers_.back().send_messages();
+      for (const auto& fetch : sequence_.take_tail_fetches(now)) relay_tail(fetch);
     }
   } while (sequence_.advance(now));
   timer_.set_deadline(sequence_.get_next_deadline());
@@ -62,6 +63,26 @@ void TermDriver::send_vote(const consensus::Election::Request& request) {
           [message = request.message](Keeper& keeper, const auto& send_reply) {
             keeper.handle_vote(message, [send_reply](const auto& reply) { send_reply(reply, {}); });
           });
+}
+
+void TermDriver::relay_tail(const consensus::TermSequence::TailFetch& fetch) {
+  const auto handle_reply = [this, fetch](const StatusOr<proto::FetchWalReply>& reply,
+                                          std::string_view payload) {
+    const auto append = reply.ok() ? sequence_.make_tail_append(fetch, *reply, payload.size()) : std::nullopt;
+    if (!append || !sequence_.get_proposer().is_in_configuration(fetch.target_index)) return;
+    Stream* stream =
+        drivers_.back().request_stream(sequence_.get_proposer().get_keeper(fetch.target_index).id());
+    if (stream == nullptr) return;
+    world_.record_event("tail_relay", append->term(), append->start_lsn());
+    stream->send_request([append, wal = std::string(payload)](Keeper& keeper, keeper::ConnectionId id) {
+      keeper.handle_append(id, *append, wal);
+    });
+  };
+  world_.find_host(fetch.donor.id())
+      .call_from<proto::FetchWalReply>(agent_, kVoteTimeout, handle_reply,
+                                       [request = fetch.request](Keeper& keeper, const auto& send_reply) {
+                                         keeper.handle_fetch_wal(request, send_reply);
+                                       });
 }
 
 void TermDriver::enter_phase() {

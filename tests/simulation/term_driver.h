@@ -28,6 +28,7 @@ class TermDriver {
   using Phase = consensus::TermSequence::Phase;
 
   void poll_sequence();
+  void relay_tail(const consensus::TermSequence::TailFetch& fetch);
   void send_vote(const consensus::Election::Request& request);
   void enter_phase();
   void wait_for_archive();

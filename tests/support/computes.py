@@ -1,12 +1,15 @@
 """Connects to a compute without a proxy, so that a test sees the compute's own behavior."""
 
+import contextlib
 import re
 import resource
+import signal
 from pathlib import Path
 
+import psutil
 import psycopg
 
-from support.processes import find_processes
+from support.processes import find_processes, resume_processes, send_signal
 from support.storage import get_value
 from support.waiting import wait_until
 
@@ -50,6 +53,19 @@ def pin_backend(cluster, connection, name="main"):
 def crash_primary(cluster, name="main"):
     """Kills the primary and waits for its successor."""
     cluster.wait_for_primary(name, above_term=cluster.kill_primary(name))
+
+
+@contextlib.contextmanager
+def stall_log(cluster):
+    """Stops all flushes while term checks pass and no swap can start. Yields the postmaster's process id."""
+    postmaster_pid = cluster.wait_for_primary()["primary"]["pid"]
+    processes = [psutil.Process(node["pid"]) for node in cluster.list_nodes("agent")]
+    processes += find_processes(postmaster_pid, "baton proposer")
+    send_signal(processes, signal.SIGSTOP)
+    try:
+        yield postmaster_pid
+    finally:
+        resume_processes(processes[::-1])
 
 
 def limit_compute_stacks(cluster):

@@ -63,10 +63,10 @@ def make_s3_client(cluster, **overrides):
 
 
 def list_stored_timelines(cluster):
-    """Returns the timelines that have objects, other than the template."""
+    """Returns the timelines that have objects, other than the template and the keepers' markers."""
     page = make_s3_client(cluster).list_objects_v2(Bucket="baton", Delimiter="/")
     names = {entry["Prefix"].rstrip("/") for entry in page.get("CommonPrefixes", [])}
-    return {name for name in names if not name.startswith("template")}
+    return {name for name in names if not name.startswith(("template", "witness"))}
 
 
 def is_catalog_stale(cluster, node_id):
@@ -116,9 +116,11 @@ class ControllerCrasher:
 
     # Both have a length that is a multiple of 3, so their encoding is a prefix of the key's.
     KEY_PREFIXES = [encode_base64(prefix).encode() for prefix in ("/baton/v1/catalog/tenant", "/baton/v1/deletion")]
+    OPERATION_PREFIX = encode_base64("/baton/operations/").encode()
 
     def __init__(self, cluster):
         self._cluster = cluster
+        self._key_prefixes = self.KEY_PREFIXES
         self._listener = socket.create_server((cluster.host, 0))
         self.node_options = {"controller-1.etcd": f"http://{cluster.host}:{self._listener.getsockname()[1]}"}
         self._pid = None
@@ -131,8 +133,12 @@ class ControllerCrasher:
         self._is_armed.set()
         threading.Thread(target=self._accept_connections, daemon=True).start()
 
-    def arm(self, write_count=1):
-        """Kills the running controller at the write_count-th write from now; 0 disarms."""
+    def arm(self, write_count=1, counts_operations=False):
+        """Kills the running controller at the write_count-th write from now; 0 disarms.
+
+        With counts_operations, the steps of operations that change no other record count too.
+        """
+        self._key_prefixes = self.KEY_PREFIXES + [self.OPERATION_PREFIX] * counts_operations
         self._pid = self._cluster.get_node("controller-1")["pid"]
         self._remaining_write_count = write_count
         self._interrupt_controller = kill_tree
@@ -201,7 +207,7 @@ class ControllerCrasher:
             if controller in select.select([controller, etcd], [], [])[0]:
                 if not (request := controller.recv(1 << 20)):
                     return
-                if b'"success"' in request and any(prefix in request for prefix in self.KEY_PREFIXES):
+                if b'"success"' in request and any(prefix in request for prefix in self._key_prefixes):
                     self._is_armed.wait()
                     if self._write_callbacks:
                         self._write_callbacks.pop(0)()

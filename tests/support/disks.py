@@ -1,11 +1,13 @@
-"""Gives nodes small file systems, and fills them."""
+"""Gives nodes small, full, slow or failing disks."""
 
 import contextlib
+import os
 import shutil
+from pathlib import Path
 
 import pytest
 
-from support.cluster import run_program
+from support.cluster import CLIENT_ENVIRONMENT, run_program
 
 
 @contextlib.contextmanager
@@ -38,3 +40,18 @@ def fill_disk(mount_point):
     result = run_program("dd", "if=/dev/zero", f"of={path}", "bs=64K", "oflag=append", "conv=notrunc", check=False)
     assert "No space left" in result.stderr
     return path
+
+
+def preload_slow_disk_library(monkeypatch, output_directory):
+    """Enables set_write_delay for the nodes that start afterwards."""
+    library = output_directory / "slow_disk.so"
+    run_program("cc", "-shared", "-fPIC", "-o", library, Path(__file__).with_name("slow_disk.c"))
+    for environment in (os.environ, CLIENT_ENVIRONMENT):
+        monkeypatch.setitem(environment, "LD_PRELOAD", str(library))
+        monkeypatch.setitem(environment, "ASAN_OPTIONS", "verify_asan_link_order=0")
+
+
+def set_write_delay(cluster, node_id, delay_ms):
+    """Applies to the existing directories of the node. A negative delay_ms fails each write."""
+    for directory in (cluster.directory / "data" / node_id).glob("**"):
+        (directory / "slow-disk").write_text(str(delay_ms))

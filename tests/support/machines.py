@@ -1,6 +1,7 @@
 """Runs nodes in mount namespaces with their own locales and their own `share` directory of PostgreSQL."""
 
 import shutil
+from pathlib import Path
 
 from support.cluster import BATON, BUILD_DIRECTORY, run_program
 
@@ -9,6 +10,30 @@ MOUNT_SCRIPT = """
     mount --bind "$0/share" "$0/postgres/share" && mount --bind "$0/locales" /usr/lib/locale &&
     exec "$0/bin/baton" "${@:3}"
 """
+
+# Removes U+A7C0 and U+A7C1, a pair of letters that Unicode 14 added, from the case mappings and the letter classes.
+CTYPE_REPLACEMENTS = {
+    "(<UA7C0>,<UA7C1>);": "",
+    "(<UA7C1>,<UA7C0>);": "",
+    "<UA7C0>;": "",
+    "<UA7C1>;": "",
+    "<UA78B>..<UA7CA>": "<UA78B>..<UA7BF>;<UA7C2>..<UA7CA>",
+}
+
+
+def compile_older_c_locale(directory):
+    source_directory = Path("/usr/share/i18n/locales")
+    definition = (source_directory / "i18n_ctype").read_text()
+    for old_text, new_text in CTYPE_REPLACEMENTS.items():
+        assert old_text in definition, f"i18n_ctype does not contain {old_text}"
+        definition = definition.replace(old_text, new_text)
+    ctype_path = directory / "older_ctype"
+    ctype_path.write_text(definition)
+    escaped_path = str(ctype_path).replace("/", "//")  # The escape_char of the definition is "/".
+    source_path = directory / "older_c"
+    source_path.write_text((source_directory / "C").read_text().replace('"i18n_ctype"', f'"{escaped_path}"'))
+    run_program("localedef", "--no-archive", "-i", source_path, "-f", "UTF-8", directory / "C.utf8")
+    return directory / "C.utf8"
 
 
 def can_create_mount_namespace():

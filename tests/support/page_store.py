@@ -12,6 +12,13 @@ MIB = 2**20
 SMALL_CACHE_SETTINGS = {"shared_buffers": "4MB", "baton.file_cache_size": "0"}
 # A few megabytes of WAL then exercise sealing, merges, base runs and deletions.
 SMALL_LAYER_OPTIONS = {"pageserver.memtable_size": "1MB", "pageserver.deletion_delay": "1s"}
+# A page server then also evicts ranges, downloads them again, and reads indexes in segments.
+MINIMAL_PAGESERVER_OPTIONS = {
+    **SMALL_LAYER_OPTIONS,
+    "pageserver.cache_size": "8MB",
+    "pageserver.index_cache_size": "64kB",
+    "pageserver.page_cache_size": "1MB",
+}
 # About 1 kB that LZ4 cannot compress.
 RANDOM_PAYLOAD = "(SELECT string_agg(sha512((random() + id + part)::text::bytea), '') FROM generate_series(1, 16) part)"
 

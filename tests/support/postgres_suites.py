@@ -38,10 +38,9 @@ def write_schedule(schedule, output, excluded_tests):
     return sum(len(line.split()) - 1 for line in lines)
 
 
-def run_suite(cluster, name, directory, suite, program, schedule, ignore_plans=False, excluded_tests=EXCLUDED_TESTS):
-    """Returns the differences of each failed test."""
+def make_suite_environment(cluster, name):
     parameters = conninfo_to_dict(cluster.get_url(name, admin=True))
-    environment = {
+    return {
         **CLIENT_ENVIRONMENT,
         "PGHOST": parameters["host"],
         "PGPORT": parameters["port"],
@@ -51,6 +50,12 @@ def run_suite(cluster, name, directory, suite, program, schedule, ignore_plans=F
         # The expected files have libpq's messages for connections without TLS.
         "PGSSLMODE": "disable",
     }
+
+
+def run_suite(
+    cluster, name, directory, suite, program, schedule, ignore_plans=False, excluded_tests=EXCLUDED_TESTS, arguments=()
+):
+    """Returns the differences of each failed test."""
     copy_inputs(suite, directory)
     test_count = write_schedule(schedule, directory / "schedule", excluded_tests)
     result = run_program(
@@ -58,10 +63,10 @@ def run_suite(cluster, name, directory, suite, program, schedule, ignore_plans=F
         *(f"--{option}={directory}" for option in ("inputdir", "outputdir", "dlpath")),
         f"--bindir={POSTGRES_BIN_DIRECTORY}",
         f"--schedule={directory / 'schedule'}",
-        *(["--dbname=contrib_regression"] if suite.startswith("contrib/") else []),
+        *arguments,
         check=False,
         timeout=1500,
-        env=environment,
+        env=make_suite_environment(cluster, name),
         cwd=directory,
         umask=0,
     )
@@ -100,13 +105,18 @@ def run_isolation_suite(cluster, name, directory):
     return run_suite(cluster, name, directory, "src/test/isolation", "pg_isolation_regress", schedule)
 
 
-def run_contrib_suite(cluster, name, directory, module):
-    suite = f"contrib/{module}"
+def run_module_suite(cluster, name, directory, source_directory, arguments=()):
     listing = run_program(
-        "make", "-sC", SOURCE_DIRECTORY / suite, "--eval=list-tests: ; @echo $(REGRESS)", "list-tests"
+        "make", "-sC", source_directory, "--eval=list-tests: ; @echo $(REGRESS)", "USE_PGXS=1", "list-tests"
     )
     schedule = "".join(f"test: {test}\n" for test in listing.stdout.split())
-    return run_suite(cluster, name, directory, suite, "pg_regress", schedule)
+    suite = next(source_directory.glob("**/expected")).parent
+    arguments = ["--dbname=contrib_regression", *arguments]
+    return run_suite(cluster, name, directory, suite, "pg_regress", schedule, arguments=arguments)
+
+
+def run_contrib_suite(cluster, name, directory, module):
+    return run_module_suite(cluster, name, directory, SOURCE_DIRECTORY / "contrib" / module)
 
 
 def format_failures(failures):

@@ -28,7 +28,10 @@ def encode_parse(name, text, parameter_types=()):
 
 def encode_execution(name, *parameters):
     """Returns Bind, Describe and Execute for the statement `name`."""
-    values = b"".join(struct.pack("!I", len(value)) + value.encode() for value in parameters)
+    values = b"".join(
+        struct.pack("!i", -1) if value is None else struct.pack("!I", len(value)) + value.encode()
+        for value in parameters
+    )
     bind = encode_strings("", name) + struct.pack("!HH", 0, len(parameters)) + values + bytes(2)
     return encode_message(b"B", bind) + encode_message(b"D", b"P\0") + encode_message(b"E", bytes(5))
 

@@ -41,6 +41,11 @@ def evict_pages(connection, *relations, last_fork=3):
     wait_until(evict_buffers, f"the eviction of {relations}")
 
 
+def evict_user_pages(connection):
+    relations = connection.execute("SELECT oid::regclass::text FROM pg_class WHERE relfilenode >= 16384").fetchall()
+    evict_pages(connection, *(name for (name,) in relations))
+
+
 def check_verified_pages(cluster, name, min_page_count):
     """Asserts that baton.verify_pages compared min_page_count pages or more and found no difference."""
     with cluster.connect(name, admin=True) as connection:
@@ -66,10 +71,13 @@ def freeze_pageservers(cluster, node_ids=None):
         resume_processes(processes)
 
 
-@contextlib.contextmanager
 def slow_down_pageservers(cluster, node_ids):
-    """Lets the page servers run about 2% of the time."""
-    pids = [cluster.get_node(node_id)["pid"] for node_id in node_ids]
+    return slow_down_processes([cluster.get_node(node_id)["pid"] for node_id in node_ids])
+
+
+@contextlib.contextmanager
+def slow_down_processes(pids):
+    """Lets the processes run about 2% of the time."""
 
     def pause_once():
         for signal_number, seconds in ((signal.SIGSTOP, 0.098), (signal.SIGCONT, 0.002)):

@@ -94,6 +94,13 @@ void ComputeMonitor::record_statistics(const std::shared_ptr<const Compute>& com
   entry.sample_time = Clock::now();
 }
 
+void ComputeMonitor::record_horizons(const Compute& compute, double id_age, double slot_lag_bytes) {
+  const auto entry = entries_.find(compute.get_label());
+  if (entry == entries_.end()) return;
+  entry->second.id_age = id_age;
+  entry->second.slot_lag_bytes = slot_lag_bytes;
+}
+
 void ComputeMonitor::expire_entries() {
   std::erase_if(entries_, [](const auto& item) {
     return !item.second.is_running() && Clock::now() > item.second.sample_time + kRetention;
@@ -156,6 +163,10 @@ void ComputeMonitor::collect_metrics(metrics::Snapshot& snapshot) const {
     add_histogram("baton_compute_commit_seconds",
                   "Commits of transactions that wrote, with the quorum's flush", statistics.commit_latency());
     snapshot.add_gauge("baton_compute_term", "The primary's term", labels, entry.term.value);
+    snapshot.add_gauge("baton_compute_xid_age", "The age of the oldest unfrozen transaction or multixact id",
+                       labels, entry.id_age);
+    snapshot.add_gauge("baton_compute_slot_lag_bytes", "WAL that the oldest replication slot retains", labels,
+                       entry.slot_lag_bytes);
     snapshot.add_gauge("baton_compute_is_throttled", "1 while writes are throttled or rejected", labels,
                        entry.throttle_start_time.has_value());
   }

@@ -22,6 +22,8 @@ class ComputeMonitor {
   [[nodiscard]] bool is_due(const Compute& compute) const;
   /// `serialized` is a ComputeStatistics message, which a tenant's superuser can forge.
   void record_statistics(const std::shared_ptr<const Compute>& compute, const std::string& serialized);
+  /// Stores the age of the oldest unfrozen transaction or multixact id, and the WAL that slots retain.
+  void record_horizons(const Compute& compute, double id_age, double slot_lag_bytes);
   /// Forgets the computes that ended long ago.
   void expire_entries();
 
@@ -49,6 +51,8 @@ class ComputeMonitor {
     std::optional<TimePoint> throttle_start_time;
     TimePoint last_throttle_time;
     bool has_reported_rejection = false;
+    double id_age = 0;
+    double slot_lag_bytes = 0;
   };
 
   void report_throttling(Entry& entry, const proto::ComputeStatistics& current);

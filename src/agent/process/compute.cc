@@ -60,6 +60,8 @@ Compute::Compute(Context& context, catalog::TenantPtr tenant, ReservationPtr res
             .listen_host = context.node.listen_host,
             .port = reservation_->port,
             .shared_buffers_bytes = reservation_->shared_buffers_bytes,
+            .private_memory_limit_bytes = context.private_memory_limit_bytes,
+            .min_free_disk_bytes = context.min_free_disk_bytes,
             .is_replica = is_replica,
             .fallback_settings = std::move(fallback_settings)};
   directory_ = context.computes_directory / fmt::format("{}-{}", timeline, name);

@@ -15,6 +15,7 @@ std::string format_size(uint64_t size_bytes) { return fmt::format("{}kB", size_b
 proto::TenantRecord select_settings(const proto::TenantRecord& tenant,
                                     const FallbackSettings& fallback_settings) {
   proto::TenantRecord selected;
+  selected.set_name(tenant.name());
   selected.set_memory_limit_bytes(tenant.memory_limit_bytes());
   selected.set_default_buffers_bytes(tenant.default_buffers_bytes());
   if (fallback_settings) {
@@ -38,6 +39,12 @@ std::optional<uint64_t> find_shared_buffers_bytes(const proto::TenantRecord& rec
   return catalog::find_buffers_bytes(select_settings(record, fallback_settings));
 }
 
+uint64_t get_private_memory_limit_bytes(const proto::TenantRecord& tenant, uint64_t default_bytes) {
+  const std::optional<uint64_t> size_bytes = catalog::find_non_buffer_memory_bytes(tenant);
+  // The margin lets one backend end before the control group's limit ends the whole compute.
+  return size_bytes ? *size_bytes / 4 * 3 : default_bytes;
+}
+
 catalog::Parameters make_compute_parameters(const proto::TenantRecord& record, const LocalParameters& local) {
   proto::TenantRecord tenant = select_settings(record, local.fallback_settings);
   if (local.keeps_logical_wal) (*tenant.mutable_settings())["wal_level"] = "logical";
@@ -46,12 +53,19 @@ catalog::Parameters make_compute_parameters(const proto::TenantRecord& record, c
   parameters["port"] = std::to_string(local.port);
   parameters["unix_socket_directories"] = "";
   parameters["ssl"] = "on";
+  // Temporary files must fail before the agent gives its computes up.
+  parameters["baton.reserved_disk"] = std::to_string(3 * local.min_free_disk_bytes / kMiB);
+  parameters["baton.max_idle_memory"] =
+      std::to_string(get_private_memory_limit_bytes(tenant, local.private_memory_limit_bytes) / 2 / kMiB);
   if (!tenant.settings().contains("shared_buffers")) {
     parameters["shared_buffers"] =
         format_size(catalog::find_buffers_bytes(tenant).value_or(local.shared_buffers_bytes));
   }
   parameters.try_emplace("cluster_name", local.label);
-  parameters.try_emplace("log_line_prefix", fmt::format("%m [{}] [%p] ", local.label));
+  // An audit record names neither its role nor its database.
+  const bool is_audited = parameters["shared_preload_libraries"].find("pgaudit") != std::string::npos;
+  parameters.try_emplace("log_line_prefix",
+                         fmt::format("%m [{}] [%p] {}", local.label, is_audited ? "%q%u@%d " : ""));
   if (local.is_autovacuum_expedited) parameters["autovacuum_naptime"] = "1s";
   // An apply worker would look rows up in indexes that are not rebuilt yet.
   if (!catalog::get_upgrade_agent_id(record).empty()) parameters["max_logical_replication_workers"] = "0";

@@ -17,6 +17,9 @@ struct LocalParameters {
   uint16_t port = 0;
   /// The value that the compute started with.
   uint64_t shared_buffers_bytes = 0;
+  /// As in Options.
+  uint64_t private_memory_limit_bytes = 0;
+  uint64_t min_free_disk_bytes = 0;
   bool is_replica = false;
   PrimaryLimits minimums;
   /// Replaces the tenant's settings.
@@ -35,5 +38,8 @@ catalog::Parameters make_compute_parameters(const proto::TenantRecord& tenant, c
 
 /// The content of pg_hba.conf. The compute checks the proxy token before these rules apply.
 std::string make_hba_configuration();
+
+/// Returns what the backends of one compute of `tenant` may allocate together.
+uint64_t get_private_memory_limit_bytes(const proto::TenantRecord& tenant, uint64_t default_bytes);
 
 }  // namespace baton::agent

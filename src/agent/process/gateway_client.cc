@@ -28,12 +28,13 @@ Task<StatusOr<proto::link::GatewayStatus>> run_command(GatewayAddress gateway, l
 
 }  // namespace
 
-Task<Status> drain_sessions(GatewayAddress gateway, Duration timeout, bool is_forced) {
+Task<Status> drain_sessions(GatewayAddress gateway, Duration timeout, bool is_forced,
+                            Duration flush_timeout) {
   proto::link::Drain drain;
   drain.set_timeout_ms(to_milliseconds(timeout));
   drain.set_is_forced(is_forced);
-  co_return (
-      co_await run_command(std::move(gateway), link::MessageType::kDrain, drain, timeout + timeout / 2))
+  co_return (co_await run_command(std::move(gateway), link::MessageType::kDrain, drain,
+                                  timeout + timeout / 2 + flush_timeout))
       .status();
 }
 

@@ -4,6 +4,8 @@ namespace baton::agent {
 
 Status SpareCompute::renew(catalog::TenantPtr tenant, std::optional<uint64_t> default_buffers_bytes,
                            const std::string& warm_cache_plan) {
+  if (context_.resources.had_memory_shortage())
+    return absl::ResourceExhaustedError("the agent is short of memory");
   if (compute_ && !compute_->can_serve(*tenant)) stop();
   if (compute_) {
     compute_->update_tenant(std::move(tenant));

@@ -40,6 +40,8 @@ Task<StatusOr<std::optional<Lsn>>> CleanStop::request_stop(Mode mode) {
   const TimePoint deadline = Clock::now() + kReplyDelay;
   const auto can_join = [&] { return !attempt_ || (attempt_->mode == mode && !is_resuming_); };
   if (!co_await changed_.wait_until(can_join, deadline)) co_return std::nullopt;
+  // An attempt on an ended compute would fail, and replace the result of the stop that ended it.
+  if (!attempt_) CO_RETURN_IF_ERROR(compute_->get_end_cause());
   const std::shared_ptr<Attempt> attempt = attempt_ ? attempt_ : std::make_shared<Attempt>(mode);
   attempt->lease_expiry = deadline + kLeaseDuration;
   if (!std::exchange(attempt_, attempt)) spawn(context_.node.executor, run_attempt(self));
@@ -78,8 +80,8 @@ Task<StatusOr<Lsn>> CleanStop::stop_compute(Mode mode) {
   }
   // A session that arrives after a suspension's test for idleness is handed back to its proxy as well.
   const consensus::DrainOptions drain = mode.value_or(kSuspensionDrain);
-  const Status drain_status =
-      co_await drain_sessions(compute_->get_gateway_address(), drain.timeout, !drain.is_optional);
+  const Status drain_status = co_await drain_sessions(compute_->get_gateway_address(), drain.timeout,
+                                                      !drain.is_optional, context_.hang_timeout);
   if (absl::IsAborted(drain_status)) co_return absl::FailedPreconditionError(drain_status.message());
   CO_RETURN_IF_ERROR(drain_status);
   has_sent_stop_ = true;

@@ -2,12 +2,14 @@
 
 #include "agent/term/pageserver_client.h"
 #include "catalog/candidates.h"
+#include "protocol/fleet.pb.h"
 
 namespace baton::agent {
 namespace {
 
 constexpr Duration kLivenessTimeout = 500ms;
 constexpr Duration kHandoverTimeout = 10s;
+constexpr Duration kCrashHandoverTimeout = 1s;
 /// Exceeds the lease of a stop in another mode.
 constexpr Duration kBlockedStopTimeout = 5s;
 constexpr Duration kAccessCheckInterval = 2s;
@@ -39,6 +41,24 @@ Task<bool> request_takeover(node::Node* node, std::shared_ptr<const Primary> pri
   co_return writer.ok();
 }
 
+/// Returns the successor with the most free memory, if that suffices for `buffers_bytes`.
+Task<std::optional<proto::NodeAddress>> find_successor_with_memory(node::Node* node,
+                                                                   catalog::TenantPtr tenant,
+                                                                   uint64_t buffers_bytes) {
+  const std::vector<proto::NodeAddress> successors = list_successors(*node, *tenant);
+  std::vector<Task<StatusOr<proto::FreeMemory>>> calls;
+  calls.reserve(successors.size());
+  for (const proto::NodeAddress& successor : successors) {
+    calls.push_back(node->client->call<proto::FreeMemory>(successor.address(), proto::GetFreeMemoryRequest(),
+                                                          kLivenessTimeout));
+  }
+  const auto replies = co_await await_all(std::move(calls));
+  const auto get_size_bytes = [](const auto& reply) { return reply.ok() ? reply->size_bytes() : 0; };
+  const auto best_reply = std::ranges::max_element(replies, {}, get_size_bytes);
+  if (best_reply == replies.end() || get_size_bytes(*best_reply) < buffers_bytes) co_return std::nullopt;
+  co_return successors[best_reply - replies.begin()];
+}
+
 }  // namespace
 
 std::vector<proto::NodeAddress> list_successors(const node::Node& node, const proto::TenantRecord& tenant) {
@@ -61,14 +81,35 @@ Task<> hand_over_primary(node::Node* node, std::shared_ptr<const Primary> primar
   }
 }
 
+Task<bool> move_primary_to_free_memory(node::Node* node, std::shared_ptr<const Primary> primary,
+                                       std::string reason) {
+  const auto successor = co_await find_successor_with_memory(
+      node, primary->get_tenant(), primary->get_compute()->get_shared_buffers_bytes());
+  if (!successor) co_return false;
+  co_return co_await request_takeover(node, primary, *successor, std::move(reason), consensus::kForcedDrain);
+}
+
+Task<> move_crashed_primary(node::Node* node, catalog::TenantPtr tenant, Term term, uint64_t buffers_bytes,
+                            std::string reason) {
+  const auto successor = co_await find_successor_with_memory(node, tenant, buffers_bytes);
+  if (!successor) co_return;
+  proto::StartPrimaryRequest request;
+  request.set_timeline(tenant->timeline());
+  request.set_replaces_term(term.value);
+  request.set_reason(std::move(reason));
+  (co_await node->client->call<proto::Writer>(successor->address(), request, kCrashHandoverTimeout))
+      .IgnoreError();
+}
+
 Task<Status> stop_primary_cleanly(node::Node* node, std::shared_ptr<const Primary> primary,
                                   std::string reason) {
   co_await hand_over_primary(node, primary, std::move(reason), consensus::kForcedDrain);
   const std::shared_ptr<CleanStop> clean_stop = primary->get_clean_stop();
   for (TimePoint deadline = Clock::now() + kBlockedStopTimeout; primary->is_serving();) {
-    CO_ASSIGN_OR_RETURN(const std::optional<Lsn> stop_lsn,
-                        co_await clean_stop->request_stop(consensus::kForcedDrain));
-    if (stop_lsn) co_return OkStatus();
+    const StatusOr<std::optional<Lsn>> stop_lsn = co_await clean_stop->request_stop(consensus::kForcedDrain);
+    // A suspension may have stopped the compute meanwhile.
+    if (!stop_lsn.ok()) co_return clean_stop->is_complete() ? OkStatus() : stop_lsn.status();
+    if (*stop_lsn) co_return OkStatus();
     // An earlier stop that cannot resume blocks this one.
     if (!clean_stop->is_in_progress() && Clock::now() >= deadline)
       co_return absl::UnavailableError("the compute does not respond");
@@ -94,8 +135,7 @@ Task<> watch_pageserver_access(node::Node* node, std::shared_ptr<const Primary> 
                .ok())
         continue;
       // The page servers may have come back for everyone.
-      if ((co_await check_pageservers(node, tenant, kAccessCheckTimeout, /*requires_wal_access=*/true)).ok())
-        break;
+      if (co_await has_pageserver_access(node, tenant, kAccessCheckTimeout)) break;
       if (co_await request_takeover(node, primary, successor, node->get_id() + " reaches no page server", {}))
         break;
     }

@@ -24,4 +24,12 @@ Task<Status> stop_primary_cleanly(node::Node* node, std::shared_ptr<const Primar
 /// successor does. An outage of the page servers themselves causes no swap.
 Task<> watch_pageserver_access(node::Node* node, std::shared_ptr<const Primary> primary);
 
+/// Hands `primary` to a successor that has memory for its shared buffers. Returns whether one took it over.
+Task<bool> move_primary_to_free_memory(node::Node* node, std::shared_ptr<const Primary> primary,
+                                       std::string reason);
+
+/// Asks a successor with `buffers_bytes` of free memory to replace `term`. Returns within 1.5 s.
+Task<> move_crashed_primary(node::Node* node, catalog::TenantPtr tenant, Term term, uint64_t buffers_bytes,
+                            std::string reason);
+
 }  // namespace baton::agent

@@ -1,5 +1,7 @@
 #include "agent/term/inherited_identity.h"
 
+#include "agent/term/scheduled_jobs.h"
+
 namespace baton::agent {
 namespace {
 
@@ -8,7 +10,8 @@ constexpr size_t kMaxNamePrefixLength = 46;
 
 }  // namespace
 
-Task<StatusOr<std::string>> make_rename_script(SqlConnection* connection, catalog::TenantPtr tenant,
+Task<StatusOr<std::string>> make_rename_script(std::shared_ptr<const Compute> compute,
+                                               SqlConnection* connection, catalog::TenantPtr tenant,
                                                roles::ProvisioningMarker marker) {
   // The marker's name comes first, because a source that never ran still has the name of its own source. The
   // template and version 0.1.0 record no name.
@@ -22,6 +25,10 @@ Task<StatusOr<std::string>> make_rename_script(SqlConnection* connection, catalo
                       connection->quote_literal(marker.database_name), connection->quote_literal(source_name),
                       marker.database_name.empty() ? kTenantDatabaseOid : 0)));
   if (!database_oid) co_return "";
+  // An inherited prepared transaction may have locked a job, which must not keep the tenant from starting.
+  if (const Status status = co_await rename_job_database(compute, *database_oid); !status.ok())
+    spdlog::warn("the scheduled jobs of tenant {} keep their source's database name: {}", tenant->name(),
+                 status);
   // ALTER DATABASE refuses a database with prepared transactions, which a branch may inherit.
   co_return fmt::format(
       "UPDATE pg_database SET datname = {2} WHERE datname = {1} AND oid <> {0};"

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "agent/sql_connection.h"
+#include "agent/process/compute.h"
 #include "catalog/catalog_cache.h"
 #include "roles/provisioning_plan.h"
 
@@ -8,7 +8,8 @@ namespace baton::agent {
 
 /// Returns statements that give the tenant's name to the database that the previous URL reached. Another
 /// database of that name gets the timeline as a suffix.
-Task<StatusOr<std::string>> make_rename_script(SqlConnection* connection, catalog::TenantPtr tenant,
+Task<StatusOr<std::string>> make_rename_script(std::shared_ptr<const Compute> compute,
+                                               SqlConnection* connection, catalog::TenantPtr tenant,
                                                roles::ProvisioningMarker marker);
 
 }  // namespace baton::agent

@@ -7,12 +7,25 @@ namespace baton::agent {
 namespace {
 
 constexpr Duration kRoundInterval = 500ms;
+constexpr Duration kFirstHorizonDelay = 2s;
+constexpr Duration kHorizonInterval = 1min;
 
 Task<bool> needs_wraparound_vacuum(SqlConnection* connection) {
   const auto rows = co_await connection->execute(R"(
     SELECT FROM pg_database WHERE age(datfrozenxid) > current_setting('autovacuum_freeze_max_age')::int
       OR mxid_age(datminmxid) > current_setting('autovacuum_multixact_freeze_max_age')::int)");
   co_return rows.ok() && !rows->empty();
+}
+
+Task<> measure_horizons(Context* context, const Compute* compute, SqlConnection* connection) {
+  const auto rows = co_await connection->fetch_rows(R"(
+    SELECT max(greatest(age(datfrozenxid), mxid_age(datminmxid))),
+           (SELECT coalesce(max(pg_current_wal_insert_lsn() - restart_lsn), 0) FROM pg_get_replication_slots())
+    FROM pg_database)",
+                                                    2);
+  if (!rows.ok() || rows->empty()) co_return;
+  context->monitor.record_horizons(*compute, std::strtod(rows->front()[0].c_str(), nullptr),
+                                   std::strtod(rows->front()[1].c_str(), nullptr));
 }
 
 }  // namespace
@@ -30,10 +43,16 @@ Task<std::optional<Lsn>> maintain_primary(Context* context, std::shared_ptr<Comp
   // Prewarming starts now.
   Status error = co_await saved_state.synchronize();
   // With restored statistics, autovacuum starts no worker in a term that is much shorter than its naptime.
-  const TimePoint vacuum_end_time =
-      co_await needs_wraparound_vacuum(&connection) ? Clock::now() + kAutovacuumRoundDuration : TimePoint();
+  const TimePoint vacuum_end_time = co_await needs_wraparound_vacuum(&connection)
+                                        ? Clock::now() + get_autovacuum_round_duration(*compute)
+                                        : TimePoint();
   Status last_error;
+  TimePoint horizon_time = Clock::now() + kFirstHorizonDelay;
   while (compute->get_end_cause().ok()) {
+    if (Clock::now() >= horizon_time) {
+      horizon_time = Clock::now() + kHorizonInterval;
+      co_await measure_horizons(context, compute.get(), &connection);
+    }
     error.Update(co_await saved_state.synchronize());
     error = add_context(error, "cannot save or restore its state");
     if (auto hot_pages = saved_state.take_hot_pages()) spares->set_hot_pages(*std::move(hot_pages));

@@ -16,6 +16,13 @@ using node::make_shard_routes;
 Task<StatusOr<proto::TimelineStatus>> check_pageservers(node::Node* node, catalog::TenantPtr tenant,
                                                         Duration timeout, bool requires_wal_access = false);
 
+/// Like check_pageservers with `requires_wal_access`, but a server that is reachable and too slow for
+/// `timeout` counts as access, because another agent would wait for it too.
+Task<bool> has_pageserver_access(node::Node* node, catalog::TenantPtr tenant, Duration timeout);
+
+/// Asks the page servers of `tenant` to serve it first for a moment.
+void send_swap_notices(node::Node& node, const proto::TenantRecord& tenant);
+
 /// Returns whether the tenant has an unlogged relation, as of `lsn` or later.
 Task<StatusOr<bool>> find_stored_unlogged_relations(node::Node* node, catalog::TenantPtr tenant, Lsn lsn,
                                                     Duration timeout);

@@ -9,12 +9,17 @@
 #include "catalog/upgrade_agent.h"
 #include "common/crypto.h"
 #include "consensus/term_check.h"
+#include "node/tenant_exchange.h"
 #include "runtime/metrics.h"
 
 namespace baton::agent {
 namespace {
 
 constexpr Duration kPageserverCheckTimeout = 3s;
+constexpr Duration kOptionsCheckTimeout = 2s;
+constexpr Duration kSwapNoticeInterval = 500ms;
+/// The notices continue for this long after READY, while the first backends read their catalogs.
+constexpr Duration kFirstRequestsDuration = 2s;
 constexpr Duration kRepublishTimeout = 400ms;
 constexpr Duration kCredentialsPublicationTimeout = 2s;
 
@@ -43,7 +48,10 @@ Primary::Primary(Context& context, catalog::TenantPtr tenant, Parameters paramet
       spares_(context),
       upgrade_agent_id_(catalog::get_upgrade_agent_id(*tenant_)) {}
 
-void Primary::start() { spawn(context_.node.executor, run(shared_from_this())); }
+void Primary::start() {
+  if (!parameters_.is_resume) spawn(context_.node.executor, announce_swap(shared_from_this()));
+  spawn(context_.node.executor, run(shared_from_this()));
+}
 
 void Primary::abandon(const Status& cause) {
   if (end_cause_) return;
@@ -98,8 +106,16 @@ Task<> Primary::run(std::shared_ptr<Primary> self) {
 
 Task<Status> Primary::start_term() {
   CO_RETURN_IF_ERROR(context_.disk_status);
-  CO_ASSIGN_OR_RETURN(const auto timeline_status,
-                      co_await check_pageservers(&context_.node, tenant_, kPageserverCheckTimeout));
+  proto::TimelineStatus timeline_status;
+  const auto read_timeline_status = [&]() -> Task<Status> {
+    CO_ASSIGN_OR_RETURN(timeline_status,
+                        co_await check_pageservers(&context_.node, tenant_, kPageserverCheckTimeout));
+    co_return OkStatus();
+  };
+  std::vector<Task<Status>> checks;
+  checks.push_back(read_timeline_status());
+  checks.push_back(adopt_newer_options());
+  for (const Status& status : co_await await_all(std::move(checks))) CO_RETURN_IF_ERROR(status);
   record_step("pageserver_check");
   // The page server may lag, so start_compute repeats this check for the end of the log.
   CO_RETURN_IF_ERROR(co_await check_environment(timeline_status.requirements_file()));
@@ -143,6 +159,33 @@ Task<> Primary::watch_start_progress(std::shared_ptr<Primary> self) {
         !self->compute_->has_stopped_process())
       self->driver_->report_progress();
   }
+}
+
+Task<> Primary::announce_swap(std::shared_ptr<Primary> self) {
+  for (TimePoint end_time = TimePoint::max(); !self->end_cause_ && Clock::now() < end_time;
+       co_await sleep_for(kSwapNoticeInterval)) {
+    // The old primary of a planned swap serves until the election.
+    if (self->driver_ || !self->parameters_.decision.is_planned)
+      send_swap_notices(self->context_.node, *self->tenant_);
+    if (self->was_ready_) end_time = std::min(end_time, Clock::now() + kFirstRequestsDuration);
+  }
+}
+
+Task<Status> Primary::adopt_newer_options() {
+  const consensus::QuorumView* view = context_.watcher.find_view(TimelineId(tenant_->timeline()));
+  if (end_cause_ || view == nullptr) co_return end_cause_.value_or(OkStatus());
+  proto::TenantRecord known;
+  known.set_timeline(tenant_->timeline());
+  known.set_options_version(tenant_->options_version());
+  *known.mutable_keepers() = view->get_configuration();
+  const auto newest = co_await node::exchange_tenant(&context_.node, known, /*requires_adoption=*/false,
+                                                     kOptionsCheckTimeout);
+  // Like an election without a quorum, this is repeated without backoff.
+  if (!newest.ok()) co_return absl::AbortedError(newest.status().message());
+  if (newest->options_version() <= tenant_->options_version()) co_return OkStatus();
+  context_.node.catalog->adopt_tenant(*newest);
+  update_tenant(std::make_shared<proto::TenantRecord>(*newest));
+  co_return OkStatus();
 }
 
 Task<Status> Primary::check_environment(std::string requirements_file) {

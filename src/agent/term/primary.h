@@ -29,6 +29,8 @@ class Primary : public std::enable_shared_from_this<Primary> {
     consensus::SwapPolicy::Decision decision;
     /// For the StartQueue.
     double priority = 0;
+    /// The tenant is suspended or new, so the start replaces no primary.
+    bool is_resume = false;
     /// Set if this agent runs the primary that is being replaced.
     std::optional<uint64_t> replaced_buffers_bytes;
     /// The previous primary's take_spare.
@@ -82,6 +84,8 @@ class Primary : public std::enable_shared_from_this<Primary> {
   static Task<> run(std::shared_ptr<Primary> self);
   Task<Status> start_term();
   static Task<> watch_start_progress(std::shared_ptr<Primary> self);
+  static Task<> announce_swap(std::shared_ptr<Primary> self);
+  Task<Status> adopt_newer_options();
   Task<Status> check_environment(std::string requirements_file);
   Task<Status> admit_compute();
   Status create_compute();

@@ -80,7 +80,8 @@ Task<StatusOr<proto::RoleCatalog>> query_role_catalog(SqlConnection* connection)
   co_return catalog;
 }
 
-Task<Status> apply_changes(SqlConnection* connection, catalog::TenantPtr tenant, uint64_t* applied_version) {
+Task<Status> apply_changes(std::shared_ptr<const Compute> compute, SqlConnection* connection,
+                           catalog::TenantPtr tenant, uint64_t* applied_version) {
   const TimelineId timeline(tenant->timeline());
   CO_ASSIGN_OR_RETURN(const proto::RoleCatalog catalog, co_await query_role_catalog(connection));
   const roles::ProvisioningPlan plan = roles::plan_provisioning(*tenant, catalog, *applied_version);
@@ -95,10 +96,13 @@ Task<Status> apply_changes(SqlConnection* connection, catalog::TenantPtr tenant,
   if (*applied_version >= tenant->credentials_version()) co_return OkStatus();
   const bool is_new_timeline = *applied_version == 0;
 
-  std::string script;
+  // A tenant at the wraparound stop limit needs a primary in order to remove the cause.
+  std::string script = "SET baton.xid_stop_margin = 1000000;";
   // `baton catalog restore` names a tenant after its timeline if the original name is lost.
   if (is_new_timeline || tenant->name().ends_with(to_string(timeline))) {
-    CO_ASSIGN_OR_RETURN(script, co_await make_rename_script(connection, tenant, plan.marker));
+    CO_ASSIGN_OR_RETURN(const std::string renaming,
+                        co_await make_rename_script(compute, connection, tenant, plan.marker));
+    script += renaming;
   }
   if (is_new_timeline) script += kDetachSubscriptions;
   if (plan.removes_passwords) script += kRemovePasswords;
@@ -155,13 +159,14 @@ Task<Status> Provisioner::connect_and_provision(catalog::TenantPtr tenant) {
 
 Task<Status> Provisioner::provision_in_database(SqlConnection* connection, std::string database,
                                                 catalog::TenantPtr tenant) {
-  const Status status = co_await apply_changes(connection, tenant, &applied_version_);
+  const Status status = co_await apply_changes(compute_, connection, tenant, &applied_version_);
   if (get_sql_state(status) != kLockTimeoutState || applied_version_ >= tenant->credentials_version())
     co_return status;
   if (applied_version_ == 0) {
     CO_RETURN_IF_ERROR((co_await connection->execute("SET lock_timeout = '10s'")).status());
-    co_return co_await run_with_blocker_rollback(compute_, std::move(database), connection->get_backend_pid(),
-                                                 apply_changes(connection, tenant, &applied_version_));
+    co_return co_await run_with_blocker_rollback(
+        compute_, std::move(database), connection->get_backend_pid(),
+        apply_changes(compute_, connection, tenant, &applied_version_));
   }
   // An operator needs a URL that works in order to end the blocking transaction.
   if (std::exchange(admin_version_, tenant->credentials_version()) != tenant->credentials_version()) {

@@ -1,5 +1,8 @@
 #include "agent/term/suspension.h"
 
+#include "agent/term/scheduled_jobs.h"
+#include "catalog/extensions.h"
+
 namespace baton::agent {
 namespace {
 
@@ -7,10 +10,19 @@ constexpr int kSamplesPerTimeout = 8;
 
 }  // namespace
 
+Duration get_autovacuum_round_duration(const Compute& compute) {
+  // PostgreSQL's launcher starts at most one worker in 110 ms, whatever autovacuum_naptime is.
+  constexpr Duration kDurationPerDatabase = 200ms;
+  constexpr Duration kLauncherDelay = 1700ms;
+  std::error_code ignored_error;
+  const std::filesystem::directory_iterator databases(compute.get_directory() / "base", ignored_error);
+  return kLauncherDelay + kDurationPerDatabase * std::distance(databases, {});
+}
+
 Task<StatusOr<std::optional<Lsn>>> IdleMonitor::try_stop_compute() {
   CO_ASSIGN_OR_RETURN(const bool is_idle, co_await is_idle_timeout_reached());
   if (!is_idle) {
-    autovacuum_start_.reset();
+    autovacuum_end_time_.reset();
     co_return std::nullopt;
   }
   // Losing the counters, for example to an exhausted log quota, must not keep the tenant running.
@@ -21,6 +33,11 @@ Task<StatusOr<std::optional<Lsn>>> IdleMonitor::try_stop_compute() {
   if (absl::IsFailedPrecondition(stop_lsn.status())) co_return std::nullopt;
   if (!stop_lsn.ok()) idle_start_.reset();
   CO_RETURN_IF_ERROR(stop_lsn.status());
+  if (catalog::preloads_library(*compute_->get_tenant(), "pg_cron")) {
+    // A session may have scheduled a job since the last sample. The compute resumes when the stop expires.
+    CO_ASSIGN_OR_RETURN(const auto status, co_await get_gateway_status(compute_->get_gateway_address()));
+    if (status.opened_session_count() != opened_session_count_) co_return std::nullopt;
+  }
   co_return *stop_lsn;
 }
 
@@ -41,18 +58,23 @@ Task<StatusOr<bool>> IdleMonitor::is_idle_timeout_reached() {
       !idle_start_)
     idle_start_ = Clock::now();
   if (status.session_count() > 0) idle_start_.reset();
+  if (is_expired()) {
+    const StatusOr<bool> has_jobs = co_await has_scheduled_jobs(compute_);
+    if (has_jobs.value_or(true)) idle_start_.reset();
+    CO_RETURN_IF_ERROR(has_jobs.status());
+  }
   co_return is_expired();
 }
 
 bool IdleMonitor::run_autovacuum_round() {
   if (!saved_state_->have_counters_changed()) return true;
   // A term can be shorter than autovacuum_naptime. The clean stop waits for running workers.
-  if (!autovacuum_start_) autovacuum_start_ = Clock::now();
+  if (!autovacuum_end_time_) autovacuum_end_time_ = Clock::now() + get_autovacuum_round_duration(*compute_);
   return !is_waiting_for_autovacuum();
 }
 
 bool IdleMonitor::is_waiting_for_autovacuum() const {
-  return autovacuum_start_ && Clock::now() < *autovacuum_start_ + kAutovacuumRoundDuration;
+  return autovacuum_end_time_ && Clock::now() < *autovacuum_end_time_;
 }
 
 Task<StatusOr<Lsn>> IdleMonitor::wait_for_clean_stop() {

@@ -9,8 +9,8 @@
 
 namespace baton::agent {
 
-/// With Compute::set_autovacuum_expedited, every database has had a worker after this time.
-inline constexpr Duration kAutovacuumRoundDuration = 2500ms;
+/// Returns the time after which, with Compute::set_autovacuum_expedited, every database has had a worker.
+Duration get_autovacuum_round_duration(const Compute& compute);
 
 /// Decides when an idle primary can be suspended, and stops it so that no client is cut off.
 class IdleMonitor {
@@ -37,7 +37,7 @@ class IdleMonitor {
   TimePoint sample_time_ = TimePoint::min();
   std::optional<TimePoint> idle_start_;
   uint64_t opened_session_count_ = 0;
-  std::optional<TimePoint> autovacuum_start_;
+  std::optional<TimePoint> autovacuum_end_time_;
 };
 
 }  // namespace baton::agent

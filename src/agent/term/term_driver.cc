@@ -8,6 +8,7 @@ namespace {
 /// The state machines retransmit sooner; a late reply is still useful to them.
 constexpr Duration kVoteTimeout = 3s;
 constexpr Duration kAttachTimeout = 10s;
+constexpr Duration kFetchTimeout = 3s;
 /// Lets the last request reach the keepers that the quorum did not wait for.
 constexpr Duration kCloseDelay = 100ms;
 
@@ -111,6 +112,8 @@ void TermDriver::send_messages(TimePoint now) {
     while (links_.size() < sequence_.get_proposer().get_keeper_count())
       links_.push_back(std::make_shared<Link>());
     for (size_t index = 0; index < links_.size(); ++index) send_to_keeper(index, now);
+    for (auto& fetch : sequence_.take_tail_fetches(now))
+      spawn(node_.executor, relay_tail(shared_from_this(), std::move(fetch)));
   }
 }
 
@@ -163,6 +166,15 @@ Task<> TermDriver::request_vote(std::shared_ptr<TermDriver> self, consensus::Ele
     self->sequence_.get_election().handle_error(request, Clock::now());
   }
   self->poll_sequence();
+}
+
+Task<> TermDriver::relay_tail(std::shared_ptr<TermDriver> self, consensus::TermSequence::TailFetch fetch) {
+  const auto response = co_await self->node_.client->call_with_payload<proto::FetchWalReply>(
+      fetch.donor.address(), fetch.request, kFetchTimeout);
+  if (!response.ok()) co_return;
+  const auto append = self->sequence_.make_tail_append(fetch, response->message, response->payload.size());
+  if (append && self->links_[fetch.target_index]->connection)
+    self->links_[fetch.target_index]->connection->send(*append, {response->payload});
 }
 
 Task<> TermDriver::use_link(std::shared_ptr<TermDriver> self, size_t index, LinkPtr link,

@@ -1,12 +1,9 @@
 #include "compute/environment/catalog_scan.h"
 
-#include "compute/postgres_api.h"
+#include "compute/environment/catalog_rows.h"
+#include "compute/environment/definition_scan.h"
 
 extern "C" {
-#include "access/genam.h"
-#include "access/htup_details.h"
-#include "access/table.h"
-#include "access/transam.h"
 #include "catalog/pg_attrdef.h"
 #include "catalog/pg_attribute.h"
 #include "catalog/pg_collation.h"
@@ -23,9 +20,7 @@ extern "C" {
 #include "catalog/pg_type.h"
 #include "commands/defrem.h"
 #include "utils/array.h"
-#include "utils/builtins.h"
-#include "utils/fmgroids.h"
-#include "utils/rel.h"
+#include "utils/syscache.h"
 }
 
 namespace baton::compute {
@@ -42,56 +37,6 @@ constexpr std::pair<const char*, const char*> kDictionaryFileOptions[] = {{"afff
                                                                           {"stopwords", "stop"},
                                                                           {"synonyms", "syn"}};
 
-struct Row {
-  HeapTuple tuple;
-  TupleDesc descriptor;
-
-  /// Returns 0 for NULL.
-  [[nodiscard]] Datum get_value(int column) const {
-    bool is_null = false;
-    const Datum value = heap_getattr(tuple, column, descriptor, &is_null);
-    return is_null ? 0 : value;
-  }
-  [[nodiscard]] Oid get_oid(int column) const { return DatumGetObjectId(get_value(column)); }
-  /// Returns an empty string for NULL.
-  [[nodiscard]] const char* get_text(int column) const {
-    const Datum value = get_value(column);
-    return value == 0 ? "" : TextDatumGetCString(value);
-  }
-};
-
-ScanKeyData match_oid(AttrNumber column, Oid oid) {
-  ScanKeyData key;
-  ScanKeyInit(&key, column, BTEqualStrategyNumber, F_OIDEQ, ObjectIdGetDatum(oid));
-  return key;
-}
-
-ScanKeyData match_oids_above(AttrNumber column, Oid oid) {
-  ScanKeyData key;
-  ScanKeyInit(&key, column, BTGreaterStrategyNumber, F_OIDGT, ObjectIdGetDatum(oid));
-  return key;
-}
-
-/// InvalidOid matches every object that is not part of the template.
-ScanKeyData match_object(AttrNumber column, Oid oid = InvalidOid) {
-  return oid == InvalidOid ? match_oids_above(column, FirstNormalObjectId - 1) : match_oid(column, oid);
-}
-
-template <size_t kKeyCount = 0, class Visitor>
-void visit_rows(Oid catalog_id, Oid index_id, std::array<ScanKeyData, kKeyCount> keys, Visitor visit_row,
-                size_t max_row_count = SIZE_MAX) {
-  Relation catalog = table_open(catalog_id, AccessShareLock);
-  SysScanDesc scan =
-      systable_beginscan(catalog, index_id, index_id != InvalidOid, nullptr, kKeyCount, keys.data());
-  for (size_t row_count = 0; row_count < max_row_count; ++row_count) {
-    HeapTuple tuple = systable_getnext(scan);
-    if (tuple == nullptr) break;
-    visit_row(Row{tuple, RelationGetDescr(catalog)});
-  }
-  systable_endscan(scan);
-  table_close(catalog, AccessShareLock);
-}
-
 void add_resource(environment::Kind kind, const char* name, Resources& resources) {
   resources.insert({kind, name});
 }
@@ -102,6 +47,7 @@ void add_locales(Datum provider, const char* collate, const char* ctype, const c
   const bool is_libc = DatumGetChar(provider) == COLLPROVIDER_LIBC;
   add_locale(is_libc ? Requirement::LOCALE_COLLATE : Requirement::LOCALE, collate, resources);
   add_locale(Requirement::LOCALE_CTYPE, ctype, resources);
+  if (is_libc) environment::add_character_classes(ctype, resources);
   if (DatumGetChar(provider) == COLLPROVIDER_ICU) add_resource(Requirement::ICU_LOCALE, locale, resources);
 }
 
@@ -180,39 +126,59 @@ void add_expression_collations(const char* expression, Resources& resources) {
     add_collation(strtoul(field + strlen(kField), nullptr, 10), resources);
 }
 
+/// For an expression whose results are stored, or which the planner assumes to be true.
+void add_definition(const char* expression, Resources& resources) {
+  add_expression_collations(expression, resources);
+  scan_expression(expression, resources);
+}
+
 void scan_constraints(Oid constraint, Resources& resources) {
   visit_rows(ConstraintRelationId, ConstraintOidIndexId,
              std::array{match_object(Anum_pg_constraint_oid, constraint)},
-             [&](Row row) { add_expression_collations(row.get_text(Anum_pg_constraint_conbin), resources); });
+             [&](Row row) { add_definition(row.get_text(Anum_pg_constraint_conbin), resources); });
 }
 
 void scan_relations(Oid relation, Resources& resources) {
   const auto add_if_pinned = [&](Oid collation) {
     if (collation < FirstUnpinnedObjectId) add_collation(collation, resources);
   };
+  const auto add_operator_class = [&](Oid operator_class) { scan_operator_class(operator_class, resources); };
   visit_rows(AttributeRelationId, AttributeRelidNumIndexId,
-             std::array{match_object(Anum_pg_attribute_attrelid, relation)},
-             [&](Row row) { add_if_pinned(row.get_oid(Anum_pg_attribute_attcollation)); });
+             std::array{match_object(Anum_pg_attribute_attrelid, relation)}, [&](Row row) {
+               add_if_pinned(row.get_oid(Anum_pg_attribute_attcollation));
+               scan_column_type(row.get_oid(Anum_pg_attribute_atttypid), resources);
+             });
   visit_rows(PartitionedRelationId, PartitionedRelidIndexId,
              std::array{match_object(Anum_pg_partitioned_table_partrelid, relation)}, [&](Row row) {
-               const auto* collations = reinterpret_cast<const oidvector*>(
-                   DatumGetPointer(row.get_value(Anum_pg_partitioned_table_partcollation)));
-               std::for_each_n(&collations->values[0], collations->dim1, add_if_pinned);
-               add_expression_collations(row.get_text(Anum_pg_partitioned_table_partexprs), resources);
+               std::ranges::for_each(row.get_oids(Anum_pg_partitioned_table_partcollation), add_if_pinned);
+               std::ranges::for_each(row.get_oids(Anum_pg_partitioned_table_partclass), add_operator_class);
+               add_definition(row.get_text(Anum_pg_partitioned_table_partexprs), resources);
              });
   visit_rows(IndexRelationId, IndexRelidIndexId, std::array{match_object(Anum_pg_index_indexrelid, relation)},
              [&](Row row) {
+               std::ranges::for_each(row.get_oids(Anum_pg_index_indclass), add_operator_class);
                for (const int column : {Anum_pg_index_indexprs, Anum_pg_index_indpred})
-                 add_expression_collations(row.get_text(column), resources);
+                 add_definition(row.get_text(column), resources);
              });
   visit_rows(AttrDefaultRelationId, AttrDefaultIndexId,
-             std::array{match_object(Anum_pg_attrdef_adrelid, relation)},
-             [&](Row row) { add_expression_collations(row.get_text(Anum_pg_attrdef_adbin), resources); });
+             std::array{match_object(Anum_pg_attrdef_adrelid, relation)}, [&](Row row) {
+               // Another session may have dropped the relation since this scan began.
+               HeapTuple column = SearchSysCacheCopyAttNum(
+                   row.get_oid(Anum_pg_attrdef_adrelid), DatumGetInt16(row.get_value(Anum_pg_attrdef_adnum)));
+               const bool is_generated =
+                   column != nullptr &&
+                   reinterpret_cast<Form_pg_attribute>(GETSTRUCT(column))->attgenerated != '\0';
+               (is_generated ? add_definition : add_expression_collations)(
+                   row.get_text(Anum_pg_attrdef_adbin), resources);
+             });
 }
 
 void scan_range_types(Oid type, Resources& resources) {
   visit_rows(RangeRelationId, RangeTypidIndexId, std::array{match_object(Anum_pg_range_rngtypid, type)},
-             [&](Row row) { add_collation(row.get_oid(Anum_pg_range_rngcollation), resources); });
+             [&](Row row) {
+               add_collation(row.get_oid(Anum_pg_range_rngcollation), resources);
+               scan_operator_class(row.get_oid(Anum_pg_range_rngsubopc), resources);
+             });
 }
 
 }  // namespace
@@ -251,6 +217,11 @@ void scan_object(uint32_t class_id, uint32_t object_id, Resources& resources) {
   // The hook for a new default or generation expression passes the oid of its relation.
   if (class_id == RelationRelationId || class_id == AttrDefaultRelationId)
     scan_relations(object_id, resources);
+  if (class_id == AttrDefaultRelationId) {
+    // That for a dropped one passes its own.
+    if (const Oid relation = GetAttrDefaultColumnAddress(object_id).objectId; relation != InvalidOid)
+      scan_relations(relation, resources);
+  }
   if (class_id == TypeRelationId) scan_range_types(object_id, resources);
 }
 
@@ -259,8 +230,20 @@ void scan_all_objects(Resources& resources) {
     scan_object(class_id, InvalidOid, resources);
 }
 
+bool is_replaced_function(uint32_t class_id, uint32_t object_id) {
+  if (class_id != ProcedureRelationId) return false;
+  bool is_replaced = false;
+  visit_rows(ProcedureRelationId, ProcedureOidIndexId, std::array{match_oid(Anum_pg_proc_oid, object_id)},
+             [&](Row row) {
+               is_replaced = (row.tuple->t_data->t_infomask & HEAP_UPDATED) != 0 &&
+                             DatumGetChar(row.get_value(Anum_pg_proc_provolatile)) != PROVOLATILE_VOLATILE;
+             });
+  return is_replaced;
+}
+
 bool needs_object_scan(const environment::Resource& resource) {
-  return resource.kind == Requirement::LIBRARY ||
+  return resource.kind == Requirement::LIBRARY || resource.kind == Requirement::TIME_ZONE_RULES ||
+         (resource.kind == Requirement::LOCALE_CTYPE && resource.name.starts_with("C.")) ||
          (resource.kind == Requirement::ICU_LOCALE && resource.name == "und");
 }
 

@@ -14,10 +14,13 @@ void scan_shared_catalogs(environment::Resources& resources, std::set<uint32_t>&
 /// refers to. The cost does not depend on the number of other objects.
 void scan_dependencies(environment::Resources& resources);
 
-/// Adds what scan_dependencies does not find for one object: the library of a function, and the collations of
-/// a relation, constraint or range type, because pg_depend omits the built-in collation "unicode".
+/// Adds what scan_dependencies does not find for one object: the library of a function, what
+/// definition_scan.h finds, and the collations of a relation, constraint or range type, because pg_depend
+/// omits the built-in collation "unicode".
 void scan_object(uint32_t class_id, uint32_t object_id, environment::Resources& resources);
 void scan_all_objects(environment::Resources& resources);
+/// Such a function can change what unmodified objects require. A volatile one does not count.
+bool is_replaced_function(uint32_t class_id, uint32_t object_id);
 /// Whether `resource` can be in use although scan_dependencies does not find it.
 bool needs_object_scan(const environment::Resource& resource);
 

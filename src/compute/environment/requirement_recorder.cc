@@ -107,8 +107,13 @@ void record_changes() {
   CommandCounterIncrement();
   if (findings.has_shared_changes) scan_shared_catalogs(findings.shared_resources, findings.databases);
   if (findings.has_database_changes) scan_dependencies(findings.database_resources);
-  for (const auto& [class_id, object_id] : findings.changed_objects)
+  for (const auto& [class_id, object_id] : findings.changed_objects) {
+    if (is_replaced_function(class_id, object_id)) {
+      scan_all_objects(findings.database_resources);
+      break;
+    }
     scan_object(class_id, object_id, findings.database_resources);
+  }
   // It is held until the changes are visible, by a prepared transaction too.
   LockSharedObject(CollationRelationId, InvalidOid, 0, RowExclusiveLock);
   bool needs_lock = findings.has_shared_changes;

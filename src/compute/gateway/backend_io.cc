@@ -7,6 +7,7 @@
 #include "common/bytes.h"
 #include "common/lost_transaction.h"
 #include "compute/log/reply_dependency.h"
+#include "compute/log/tracked_operations.h"
 #include "compute/sql/lost_transaction.h"
 #include "wal/request_record.h"
 
@@ -157,6 +158,7 @@ int put_message(char type, const char* data, size_t size_bytes) {
     // After an error in any extended-protocol message, also a Flush, PostgreSQL skips input until a Sync.
     claimed_session->is_in_request.store(true, std::memory_order_relaxed);
   }
+  classify_reply_message(type);
   is_writing = true;
   append_message_header(reply_bytes, type, body.size());
   for (; body.size() > kReplyChunkBytes; body.remove_prefix(kReplyChunkBytes)) {

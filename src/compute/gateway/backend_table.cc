@@ -19,6 +19,12 @@ bool is_contention_event(uint32_t wait_event) {
          wait_event == WAIT_EVENT_PROCARRAY_GROUP_UPDATE || wait_event == WAIT_EVENT_XACT_GROUP_UPDATE;
 }
 
+/// Returns the size of the event that `bytes` starts with, or that of a header if it is incomplete.
+size_t get_event_size(std::string_view bytes) {
+  if (bytes.size() < sizeof(EventHeader)) return sizeof(EventHeader);
+  return sizeof(EventHeader) + load_value<EventHeader>(bytes.data()).body_bytes;
+}
+
 }  // namespace
 
 bool BackendTable::start_backend(uint32_t backend_index) {
@@ -48,12 +54,15 @@ void BackendTable::send_command(uint32_t backend_index, Command command) {
   request_wakeup(backend_index);
 }
 
-bool BackendTable::is_backend_blocked(uint32_t backend_index) {
+BackendWait BackendTable::get_backend_wait(uint32_t backend_index) {
   const BackendSlot& slot = shared_state.backends[backend_index];
-  if (slot.is_sleeping) return true;
+  if (slot.is_sleeping) return BackendWait::kOther;
   const uint32_t wait_event = std::atomic_ref(GetPGProcByNumber(slot.process_number)->wait_event_info).load();
+  if (wait_event == WAIT_EVENT_DATA_FILE_READ) return BackendWait::kPage;
   // Without `is_sleeping`, WAIT_EVENT_CLIENT_READ means that the input has arrived.
-  return wait_event != 0 && wait_event != WAIT_EVENT_CLIENT_READ && !is_contention_event(wait_event);
+  const bool is_running =
+      wait_event == 0 || wait_event == WAIT_EVENT_CLIENT_READ || is_contention_event(wait_event);
+  return is_running ? BackendWait::kNone : BackendWait::kOther;
 }
 
 bool BackendTable::is_waiting_for_lock(uint32_t backend_index) {
@@ -63,23 +72,27 @@ bool BackendTable::is_waiting_for_lock(uint32_t backend_index) {
 
 void BackendTable::read_events(uint32_t backend_index, EventHandler handle_event) {
   BackendSlot& slot = shared_state.backends[backend_index];
-  const size_t size_bytes = slot.events.get_size();
-  if (size_bytes == 0) return;
-  std::string& events = backends_[backend_index].events;
-  events.resize(events.size() + size_bytes);
-  slot.events.read_bytes(std::span(events).last(size_bytes));
-  if (slot.is_event_ring_full) request_wakeup(backend_index);
-
-  std::string_view rest = events;
-  while (rest.size() >= sizeof(EventHeader)) {
-    const auto header = load_value<EventHeader>(rest.data());
-    if (rest.size() - sizeof(header) < header.body_bytes) break;
-    const std::string_view body = rest.substr(sizeof(header), header.body_bytes);
-    if (header.kind == EventKind::kFailed) backends_[backend_index].error_response = body;
-    handle_event(header, body);
-    rest.remove_prefix(sizeof(header) + header.body_bytes);
+  size_t unread_bytes = slot.events.get_size();
+  if (unread_bytes == 0) return;
+  // An event is copied only if it wraps around or is incomplete.
+  std::string& partial_event = backends_[backend_index].partial_event;
+  while (unread_bytes > 0) {
+    std::string_view bytes = slot.events.view_bytes(unread_bytes);
+    bytes =
+        bytes.substr(0, get_event_size(partial_event.empty() ? bytes : partial_event) - partial_event.size());
+    std::string_view event = bytes;
+    if (!partial_event.empty() || bytes.size() < get_event_size(bytes)) event = partial_event.append(bytes);
+    if (event.size() == get_event_size(event)) {
+      const auto header = load_value<EventHeader>(event.data());
+      const std::string_view body = event.substr(sizeof(header));
+      if (header.kind == EventKind::kFailed) backends_[backend_index].error_response = body;
+      handle_event(header, body);
+      partial_event.clear();
+    }
+    slot.events.remove_bytes(bytes.size());
+    unread_bytes -= bytes.size();
   }
-  events.erase(0, events.size() - rest.size());
+  if (slot.is_event_ring_full) request_wakeup(backend_index);
 }
 
 std::string BackendTable::remove_backend(uint32_t backend_index, EventHandler handle_event) {

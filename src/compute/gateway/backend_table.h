@@ -35,8 +35,7 @@ class BackendTable {
   static bool flush_wakeups();
   /// Makes the backend check whether its session is canceled or terminated.
   static void interrupt_backend(uint32_t backend_index);
-  /// Returns whether the backend waits for a lock, a page, a timer or its client.
-  static bool is_backend_blocked(uint32_t backend_index);
+  static BackendWait get_backend_wait(uint32_t backend_index);
   /// False as soon as the lock is granted, even if the backend has not run since.
   static bool is_waiting_for_lock(uint32_t backend_index);
 
@@ -46,7 +45,7 @@ class BackendTable {
   struct Backend {
     FileDescriptor connection;
     /// The beginning of an event that has not been written completely.
-    std::string events;
+    std::string partial_event;
     std::string error_response;
   };
 

@@ -2,6 +2,8 @@
 
 #include <poll.h>
 
+#include <thread>
+
 #include "compute/gateway/mailbox.h"
 #include "compute/log/reply_dependency.h"
 #include "compute/session/listen_channels.h"
@@ -29,16 +31,24 @@ constexpr Duration kRetirementTimeout = 250ms;
 constexpr Duration kNotificationTimeout = 750ms;
 /// Proxies learn of commits from the keepers. The gateway's own report is a fallback.
 constexpr Duration kFlushReportDelay = 5ms;
+/// At a high rate, the gateway polls for this long after the last message.
+constexpr Duration kPollingTime = 500us;
 
 }  // namespace
 
-Gateway::Gateway(Scheduler::Limits limits) : sessions_(poller_, limits) {
+Gateway::Gateway(Scheduler::Limits limits) : sessions_(poller_, limits), polling_policy_(limits.core_count) {
   // Edge triggering makes reading the eventfd unnecessary.
   poller_.add_descriptor(shared_state.wake_descriptor, {Poller::Kind::kWakeup}, EPOLLIN | EPOLLET);
   poller_.add_descriptor(get_mailbox_descriptor(), {Poller::Kind::kMailbox});
 }
 
 std::span<const epoll_event> Gateway::wait_for_events() {
+  // The mode stays kRunning, so backends make no system call to publish their replies.
+  for (TimePoint now = now_; now < polling_end_time_; now = Clock::now()) {
+    const std::span<const epoll_event> events = poller_.wait_for_events(Duration::zero());
+    if (!events.empty() || sessions_.has_backend_events() || now >= wake_time_) return events;
+    std::this_thread::yield();
+  }
   std::atomic<GatewayMode>& mode = shared_state.gateway->mode;
   const bool is_polling = sessions_.get_scheduler().is_saturated();
   mode = is_polling ? GatewayMode::kPolling : GatewayMode::kSleeping;
@@ -105,9 +115,11 @@ void Gateway::accept_link(FileDescriptor socket) {
 Status Gateway::read_link(Link& link) {
   RETURN_IF_ERROR(link.connection.receive().status());
   link.silence_deadline = now_ + kSilenceTimeout;
+  if (polling_policy_.should_poll(received_message_count_, now_)) polling_end_time_ = now_ + kPollingTime;
   while (true) {
     ASSIGN_OR_RETURN(const std::optional<link::Message> message, link.connection.read_message());
     if (!message) return OkStatus();
+    ++received_message_count_;
     RETURN_IF_ERROR(handle_message(link, *message));
   }
 }

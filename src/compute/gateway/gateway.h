@@ -4,6 +4,7 @@
 #include <set>
 
 #include "compute/gateway/drain.h"
+#include "compute/gateway/polling.h"
 #include "compute/gateway/session_table.h"
 
 namespace baton::compute::gateway {
@@ -71,6 +72,10 @@ class Gateway {
   std::set<uint64_t> retired_link_ids_;
   TimePoint now_;
   TimePoint wake_time_;
+
+  PollingPolicy polling_policy_;
+  uint64_t received_message_count_ = 0;
+  TimePoint polling_end_time_;
 
   std::optional<Drain> drain_;
   HandoverPhase handover_phase_ = HandoverPhase::kNone;

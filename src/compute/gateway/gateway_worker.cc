@@ -30,6 +30,13 @@ size_t get_core_count() {
   return sched_getaffinity(0, sizeof(cpus), &cpus) == 0 ? CPU_COUNT(&cpus) : sysconf(_SC_NPROCESSORS_ONLN);
 }
 
+/// Each backend has about 3 MB of private memory, and more of them would only queue at the page servers.
+size_t get_max_page_waiter_count() {
+  constexpr size_t kMinCount = 32;
+  constexpr size_t kBuffersPerBackend = 4 * kMiB / BLCKSZ;
+  return std::max({kMinCount, 2 * get_core_count(), NBuffers / kBuffersPerBackend});
+}
+
 void handle_shutdown_signal(int /*signal_number*/) {
   ShutdownRequestPending = true;
   wake_gateway(Urgency::kImmediate);
@@ -54,7 +61,9 @@ extern "C" PGDLLEXPORT void baton_run_gateway(Datum /*argument*/) {
     limit.rlim_cur = limit.rlim_max;
     setrlimit(RLIMIT_NOFILE, &limit);
   }
-  Gateway gateway({.core_count = get_core_count(), .max_backend_count = static_cast<size_t>(MaxConnections)});
+  Gateway gateway({.core_count = get_core_count(),
+                   .max_backend_count = static_cast<size_t>(MaxConnections),
+                   .max_page_waiter_count = get_max_page_waiter_count()});
   while (!ShutdownRequestPending) gateway.run_iteration();
 }
 

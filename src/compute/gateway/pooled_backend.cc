@@ -2,12 +2,17 @@
 
 #include <netdb.h>
 
+#include <thread>
+
 #include "compute/gateway/backend_io.h"
+#include "compute/gateway/polling.h"
 #include "compute/log/outside_effects.h"
 #include "compute/log/reply_dependency.h"
 #include "compute/log/request_log.h"
+#include "compute/log/tracked_operations.h"
 #include "compute/logical/undelivered_changes.h"
 #include "compute/replica/replay_progress.h"
+#include "compute/session/backend_size.h"
 #include "compute/session/listen_channels.h"
 #include "compute/session/login.h"
 #include "compute/spec.h"
@@ -34,6 +39,8 @@ using session::Pin;
 
 /// A session that pipelines its transactions returns to the end of the run queue after this many.
 constexpr int kMaxConsecutiveTransactionCount = 16;
+/// With this many queued sessions, as after a swap, backends would contend for the locks of the statistics.
+constexpr size_t kMinBacklogSessionCount = 8;
 
 /// The number of transactions that the claimed session has started.
 int transaction_count = 0;
@@ -44,6 +51,7 @@ uint64_t command_offset = 0;
 /// Equals command_offset while that message can be canceled.
 std::atomic<uint64_t> cancelable_offset = UINT64_MAX;
 bool is_statement_cancelable = true;
+bool has_deferred_statistics = false;
 /// A statement can catch a cancel, which must not fail the next statement of its Query.
 std::atomic<bool> has_raised_cancel = false;
 
@@ -163,9 +171,28 @@ void release_session(Pin pin) {
   pq_flush();
   if (pin == Pin::kNone) {
     session::detach_session();
+    has_deferred_statistics = get_run_queue().get_size() >= kMinBacklogSessionCount;
+    if (!has_deferred_statistics) session::flush_statistics_within_budget();
     claimed_session = nullptr;
   }
   queue_event(EventKind::kReleased, static_cast<uint32_t>(pin));
+}
+
+/// Waits for a session without sleeping, if the pool is polled. The gateway counts this time as running.
+std::optional<uint32_t> poll_run_queue() {
+  static PollBudget poll_budget;
+  PoolSlot& pool = shared_state.pools[own_backend->pool_index];
+  std::optional<uint32_t> index;
+  if (!pool.is_polled) return index;
+  publish_events(Urgency::kImmediate);
+  const TimePoint deadline = poll_budget.start_polling(Clock::now());
+  // An interrupt of the idle backend must not affect its next session.
+  while (!InterruptPending && own_backend->command == Command::kNone &&
+         !(index = pool.run_queue.pop_index()) && Clock::now() < deadline) {
+    std::this_thread::yield();
+  }
+  poll_budget.stop_polling(Clock::now());
+  return index;
 }
 
 void claim_session() {
@@ -173,11 +200,14 @@ void claim_session() {
   std::optional<uint32_t> index;
   Urgency urgency = Urgency::kWithinPollInterval;
   while (own_backend->command == Command::kYield || !(index = get_run_queue().pop_index())) {
+    // The gateway reads the claim before it next acts on the session.
+    urgency = Urgency::kNone;
+    index = poll_run_queue();
+    if (index) break;
+    if (std::exchange(has_deferred_statistics, false)) session::flush_statistics_within_budget();
     queue_event(EventKind::kIdle);
     publish_events(get_run_queue().is_empty() ? Urgency::kImmediate : Urgency::kWithinPollInterval);
     wait_for_run_command();
-    // The gateway reads the claim before it next acts on the session.
-    urgency = Urgency::kNone;
   }
   claimed_session = &shared_state.sessions[*index];
   queue_event(EventKind::kClaimed, *index);
@@ -196,7 +226,7 @@ void claim_session() {
 void start_task() {
   if (claimed_session->is_terminated) return release_session(Pin::kNone);
   if (claimed_session->task != SessionTask::kReadLogin &&
-      session::is_backend_outdated(claimed_session->handle))
+      (session::is_backend_outdated(claimed_session->handle) || session::is_backend_oversized()))
     retire_backend();
   switch (claimed_session->task) {
     case SessionTask::kServe:
@@ -270,6 +300,7 @@ bool prepare_command() {
 /// A cancel request may have waited for a backend or for a swap. PostgreSQL would have ignored it, so clients
 /// that pipeline a transaction rely on the success of the statements that control it.
 void start_statement(int tag) {
+  classify_statement(tag);
   continue_outside_effects();
   is_statement_cancelable = tag != CMDTAG_BEGIN && tag != CMDTAG_START_TRANSACTION &&
                             tag != CMDTAG_SAVEPOINT && tag != CMDTAG_RELEASE && tag != CMDTAG_ROLLBACK;

@@ -45,8 +45,15 @@ class ByteRing {
   /// Like peek_bytes, but also removes the bytes.
   void read_bytes(std::span<char> output) {
     peek_bytes(output);
-    read_position_.store(read_position_.load() + output.size());
+    remove_bytes(output.size());
   }
+
+  /// Returns the first `size_bytes`, which must not exceed get_size(), or their contiguous part.
+  [[nodiscard]] std::string_view view_bytes(size_t size_bytes) const {
+    return std::string_view(bytes_, kCapacityBytes)
+        .substr(read_position_.load() % kCapacityBytes, size_bytes);
+  }
+  void remove_bytes(size_t size_bytes) { read_position_.store(read_position_.load() + size_bytes); }
 
   /// Empties the ring while it has no reader. Short contents then always use the same page.
   void reset_positions() {
@@ -67,8 +74,11 @@ class IndexQueue {
   static constexpr size_t kCapacity = 512;
 
   [[nodiscard]] uint64_t get_pop_count() const { return pop_count_.load(); }
-  /// For the writer.
-  [[nodiscard]] size_t get_size() const { return push_count_.load() - pop_count_.load(); }
+  /// May include entries that are popped during the call.
+  [[nodiscard]] size_t get_size() const {
+    const uint64_t pop_count = pop_count_.load();
+    return push_count_.load() - pop_count;
+  }
   [[nodiscard]] bool is_empty() const { return pop_count_.load() == push_count_.load(); }
 
   /// The queue must have fewer than kCapacity entries.

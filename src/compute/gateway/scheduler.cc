@@ -48,6 +48,7 @@ uint32_t Scheduler::acquire_pool(const PoolKey& key, uint64_t replay_lsn) {
     slot.database_oid = key.database_oid;
     slot.replay_lsn = replay_lsn;
     slot.is_for_definitions = key.is_for_definitions;
+    pool.polling_policy = PollingPolicy(limits_.core_count);
     pool.observed_pop_count = slot.run_queue.get_pop_count();
   }
   ++pool.session_count;
@@ -242,7 +243,9 @@ Scheduler::Load Scheduler::measure_load(Pool& pool, TimePoint now) {
     load.starting_count += backend.state == BackendState::kStarting;
     load.waking_count += backend.state == BackendState::kWaking;
     if (backend.state != BackendState::kBusy) continue;
-    const bool is_blocked = host_.is_backend_blocked(index);
+    const BackendWait wait = host_.get_backend_wait(index);
+    const bool is_blocked = wait != BackendWait::kNone;
+    load.page_waiter_count += wait == BackendWait::kPage && now - backend.change_time < kPageWaiterTimeout;
     load.blocked_count += is_blocked;
     if (is_blocked || now - backend.change_time >= kLongRequestTime) continue;
     // Backends that were blocked run again. The margin keeps short waits from causing a wake-up each.
@@ -256,6 +259,15 @@ Scheduler::Load Scheduler::measure_load(Pool& pool, TimePoint now) {
   return load;
 }
 
+bool Scheduler::update_polling(Pool& pool, const Load& load, TimePoint now) {
+  // Where most backends are blocked, the running ones do not return to the queue soon either.
+  const bool is_polled = pool.polling_policy.should_poll(pool.observed_pop_count, now) &&
+                         load.running_count >= load.blocked_count;
+  std::atomic<bool>& flag = state_.pools[pool.index].is_polled;
+  if (flag != is_polled) flag = is_polled;
+  return is_polled;
+}
+
 TimePoint Scheduler::adjust_backends(Pool& pool, TimePoint now) {
   Load load = measure_load(pool, now);
   const Duration wait_time = now - pool.queue.front().enqueue_time;
@@ -264,7 +276,12 @@ TimePoint Scheduler::adjust_backends(Pool& pool, TimePoint now) {
   };
   // Where many backends are blocked, a woken one will block too, for example after BEGIN. A target of
   // `core_count` would start at most that many transactions per wake-up latency.
-  const size_t wake_target_count = limits_.core_count + load.blocked_count;
+  size_t wake_target_count = limits_.core_count + load.blocked_count;
+  // Running backends usually empty a polled queue before a woken one gets a CPU.
+  if (update_polling(pool, load, now)) {
+    const bool is_overdue = load.running_count == 0 || wait_time >= kPolledWakeDelay;
+    wake_target_count = std::min(wake_target_count, is_overdue ? load.running_count + kPolledWakeCount : 0);
+  }
   for (; !pool.idle_backend_indexes.empty() && needs_backend(load.waking_count, wake_target_count);
        ++load.waking_count) {
     const uint32_t index = pool.idle_backend_indexes.back();
@@ -273,9 +290,11 @@ TimePoint Scheduler::adjust_backends(Pool& pool, TimePoint now) {
     host_.send_command(index, Command::kRun);
   }
   // A small pool grows at the first contention, so that a few sessions run in parallel.
-  if (wait_time >= kStartDelay || load.running_count + load.waking_count == 0 ||
-      (2 * pool.backend_indexes.size() < limits_.core_count && load.starting_count == 0)) {
+  const bool should_grow = wait_time >= kStartDelay || load.running_count + load.waking_count == 0 ||
+                           (2 * pool.backend_indexes.size() < limits_.core_count && load.starting_count == 0);
+  if (should_grow && pool.idle_backend_indexes.empty()) {
     while (needs_backend(load.waking_count + load.starting_count, limits_.core_count) &&
+           load.page_waiter_count + load.starting_count < limits_.max_page_waiter_count &&
            start_backend(pool, now)) {
       ++load.starting_count;
     }

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "compute/gateway/index_allocator.h"
+#include "compute/gateway/polling.h"
 #include "compute/gateway/shared_state.h"
 
 namespace baton::compute::gateway {
@@ -36,8 +37,7 @@ class Scheduler {
     /// Returns false if no process was started. Otherwise handle_exit() follows at some time.
     virtual bool start_backend(uint32_t backend_index) = 0;
     virtual void send_command(uint32_t backend_index, Command command) = 0;
-    /// Returns whether the backend waits for a lock, a page, a timer or its client.
-    virtual bool is_backend_blocked(uint32_t backend_index) = 0;
+    virtual BackendWait get_backend_wait(uint32_t backend_index) = 0;
     /// Returns the text of a withdrawn session's prepared statement `name`, or an empty string.
     virtual std::string_view find_statement_text(uint32_t session_index, std::string_view name) = 0;
     /// These end a session that has left the queue, because no backend can start or after its timeout.
@@ -48,6 +48,8 @@ class Scheduler {
   struct Limits {
     size_t core_count = 0;
     size_t max_backend_count = 0;
+    /// A pool does not grow while this many of its backends wait for pages.
+    size_t max_page_waiter_count = SIZE_MAX;
   };
 
   /// How often the load of a pool with queued sessions is sampled.
@@ -55,6 +57,8 @@ class Scheduler {
   /// After this wait, a pool that has a running backend starts more.
   static constexpr Duration kStartDelay = 500us;
   static constexpr Duration kLongRequestTime = 20ms;
+  /// An older request does not count as a page waiter, so that cached reads continue during an outage.
+  static constexpr Duration kPageWaiterTimeout = 250ms;
   static constexpr Duration kStartRetryDelay = 50ms;
   /// Replaces it for a pool that has backends when PostgreSQL has no free connection, until a backend exits.
   static constexpr Duration kRefusalRetryDelay = 5s;
@@ -63,6 +67,9 @@ class Scheduler {
   static constexpr Duration kIdleTimeout = 20s;
   /// For this long, a claim or the backend limit shows that a pool's queue waits for busy backends.
   static constexpr Duration kObservationLifetime = 1s;
+  /// After this wait in a polled run queue, this many sleeping backends at a time are woken.
+  static constexpr Duration kPolledWakeDelay = 300us;
+  static constexpr size_t kPolledWakeCount = 2;
 
   Scheduler(Host& host, SharedState state, Limits limits);
 
@@ -135,6 +142,7 @@ class Scheduler {
     TimePoint refusal_time;
     /// The permanent error of its last start, or empty.
     std::string start_error;
+    PollingPolicy polling_policy;
     bool is_active = false;
   };
 
@@ -143,6 +151,8 @@ class Scheduler {
     size_t waking_count = 0;
     size_t running_count = 0;
     size_t blocked_count = 0;
+    /// These are blocked too.
+    size_t page_waiter_count = 0;
   };
 
   void remove_claimed_sessions(Pool& pool);
@@ -151,6 +161,8 @@ class Scheduler {
   void move_definition_requests(Pool& pool);
   void expire_sessions(Pool& pool, TimePoint now);
   Load measure_load(Pool& pool, TimePoint now);
+  /// Sets PoolSlot::is_polled and returns it.
+  bool update_polling(Pool& pool, const Load& load, TimePoint now);
   /// Returns when the pool needs the next call.
   TimePoint adjust_backends(Pool& pool, TimePoint now);
   bool start_backend(Pool& pool, TimePoint now);

@@ -13,19 +13,22 @@ using testing::Pair;
 using testing::SizeIs;
 
 constexpr size_t kSessionCount = 1000;
-constexpr Scheduler::Limits kLimits = {.core_count = 2, .max_backend_count = 6};
+constexpr Scheduler::Limits kLimits = {.core_count = 2, .max_backend_count = 6, .max_page_waiter_count = 4};
 constexpr Duration kTimeout = 5s;
 
 /// Plays the gateway and the backends.
 class SchedulerTest : public testing::Test, public Scheduler::Host {
  protected:
+  explicit SchedulerTest(Scheduler::Limits limits = kLimits)
+      : scheduler(*this, {&gateway, sessions, pools, backends}, limits) {}
+
   bool start_backend(uint32_t backend_index) override {
     starting_backends.push_back(backend_index);
     return true;
   }
   void send_command(uint32_t backend_index, Command command) override { commands[backend_index] = command; }
-  bool is_backend_blocked(uint32_t backend_index) override {
-    return blocked_backends.contains(backend_index);
+  BackendWait get_backend_wait(uint32_t backend_index) override {
+    return blocked_backends.contains(backend_index) ? blocked_wait : BackendWait::kNone;
   }
   std::string_view find_statement_text(uint32_t /*session_index*/, std::string_view /*name*/) override {
     return {};
@@ -69,12 +72,13 @@ class SchedulerTest : public testing::Test, public Scheduler::Host {
   std::vector<SessionSlot> sessions{kSessionCount};
   std::vector<PoolSlot> pools{8};
   std::vector<BackendSlot> backends{kLimits.max_backend_count};
-  Scheduler scheduler{*this, {&gateway, sessions, pools, backends}, kLimits};
+  Scheduler scheduler;
   uint32_t pool = scheduler.acquire_pool({"main", "app", 16384});
   TimePoint now = TimePoint() + 1h;
   uint32_t next_session_index = 0;
   std::vector<uint32_t> starting_backends;
   std::set<uint32_t> blocked_backends;
+  BackendWait blocked_wait = BackendWait::kOther;
   std::map<uint32_t, Command> commands;
   std::map<uint32_t, std::string> rejections;
 };
@@ -132,6 +136,78 @@ TEST_F(SchedulerTest, RepeatsRefusedStartOnlyAfterLongDelay) {
   EXPECT_EQ(get_backend_count(), 1);
   advance_time(Scheduler::kRefusalRetryDelay / 2);
   EXPECT_EQ(get_backend_count(), 2);
+}
+
+TEST_F(SchedulerTest, LimitsPageWaitersUntilTheirTimeout) {
+  blocked_wait = BackendWait::kPage;
+  blocked_backends = {0, 1, 2, 3, 4, 5};
+  enqueue_sessions(pool, 10);
+  for (int count = 0; count < 10; ++count) advance_time();
+  EXPECT_EQ(get_backend_count(), kLimits.max_page_waiter_count);
+  advance_time(Scheduler::kPageWaiterTimeout);
+  EXPECT_EQ(get_backend_count(), kLimits.max_backend_count);
+}
+
+/// Backend 0 of a large machine serves a high rate, and the other backends sleep.
+class PolledPoolTest : public SchedulerTest {
+ protected:
+  explicit PolledPoolTest(size_t core_count = PollingPolicy::kMinCoreCount)
+      : SchedulerTest({core_count, kLimits.max_backend_count}) {
+    enqueue_sessions(pool, kLimits.max_backend_count);
+    advance_time();
+    for (const TimePoint end_time = now + PollingPolicy::kRateWindow; now <= end_time;) {
+      enqueue_sessions(pool, 1);
+      advance_time(25us);
+      claim_session(0);
+    }
+    for (uint32_t index = 1; index < kLimits.max_backend_count; ++index) claim_session(index);
+    enqueue_sessions(pool, 10);
+  }
+};
+
+TEST_F(PolledPoolTest, WakesFewBackendsAfterDelay) {
+  advance_time(Scheduler::kPolledWakeDelay / 2);
+  EXPECT_TRUE(pools[pool].is_polled);
+  EXPECT_THAT(commands, IsEmpty());
+  advance_time(Scheduler::kPolledWakeDelay / 2);
+  EXPECT_THAT(commands, SizeIs(Scheduler::kPolledWakeCount));
+}
+
+TEST_F(PolledPoolTest, WakesAtOnceWithoutRunningBackend) {
+  scheduler.handle_idle(0, now);
+  advance_time(0us);
+  EXPECT_THAT(commands, SizeIs(Scheduler::kPolledWakeCount));
+}
+
+TEST_F(PolledPoolTest, StopsPollingWhenMostBackendsAreBlocked) {
+  blocked_backends = {0};
+  advance_time(0us);
+  EXPECT_FALSE(pools[pool].is_polled);
+  EXPECT_THAT(commands, SizeIs(kLimits.max_backend_count - 1));
+}
+
+TEST_F(PolledPoolTest, StopsPollingAtLowClaimRate) {
+  advance_time(PollingPolicy::kRateWindow);
+  EXPECT_FALSE(pools[pool].is_polled);
+}
+
+class SmallMachineTest : public PolledPoolTest {
+ protected:
+  SmallMachineTest() : PolledPoolTest(PollingPolicy::kMinCoreCount - 1) {}
+};
+
+TEST_F(SmallMachineTest, NeverPolls) {
+  advance_time(0us);
+  EXPECT_FALSE(pools[pool].is_polled);
+}
+
+TEST(PollBudgetTest, LimitsPollingToTheTimeWorked) {
+  PollBudget budget;
+  const TimePoint start_time = TimePoint() + 1h;
+  const TimePoint deadline = budget.start_polling(start_time);
+  EXPECT_EQ(deadline, start_time + PollBudget::kMaxBalance);
+  budget.stop_polling(deadline + 5ms);
+  EXPECT_EQ(budget.start_polling(deadline + 5ms + 50us), deadline + 5ms + 100us);
 }
 
 TEST_F(SchedulerTest, ReplacesBlockedBackend) {

@@ -91,8 +91,8 @@ class SessionTable final : Scheduler::Host {
   void send_command(uint32_t backend_index, Command command) override {
     BackendTable::send_command(backend_index, command);
   }
-  bool is_backend_blocked(uint32_t backend_index) override {
-    return BackendTable::is_backend_blocked(backend_index);
+  BackendWait get_backend_wait(uint32_t backend_index) override {
+    return BackendTable::get_backend_wait(backend_index);
   }
   std::string_view find_statement_text(uint32_t session_index, std::string_view name) override {
     return session::find_statement_text(shared_state.sessions[session_index].handle, name);

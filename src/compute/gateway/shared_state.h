@@ -86,7 +86,9 @@ struct PoolSlot {
   uint64_t replay_lsn;
   /// See PoolKey.
   bool is_for_definitions;
-  IndexQueue run_queue;
+  /// Whether backends poll the empty run queue before they sleep.
+  std::atomic<bool> is_polled;
+  alignas(kCacheLineBytes) IndexQueue run_queue;
 };
 
 enum class EventKind : uint8_t {
@@ -111,6 +113,9 @@ struct [[gnu::packed]] EventHeader {
   uint32_t argument;
   uint32_t body_bytes;
 };
+
+/// kOther is a wait for a lock, a timer or the client.
+enum class BackendWait : uint8_t { kNone, kPage, kOther };
 
 /// kYield asks a backend to become idle although the run queue has entries.
 enum class Command : uint8_t { kNone, kRun, kYield, kExit };

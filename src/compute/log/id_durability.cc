@@ -64,6 +64,10 @@ void reserve_next_xid() {
 }  // namespace
 
 void init_id_durability() {
+  // PostgreSQL stops 3,000,000 ids before a wraparound.
+  DefineCustomIntVariable(
+      "baton.xid_stop_margin", "Transaction ids that may be used beyond the wraparound stop limit.", nullptr,
+      &xid_stop_margin, 0, 0, 1'000'000, PGC_SUSET, GUC_NO_SHOW_ALL, nullptr, nullptr, nullptr);
   register_shared_state("baton xid reservation", &reservation);
   xid_assignment_hook = reserve_next_xid;
   // Clients keep sequence values beyond the transaction, as the id generators of object-relational mappers

@@ -1,9 +1,6 @@
 #include "compute/log/outside_effects.h"
 
-#include <algorithm>
-#include <span>
-#include <string_view>
-
+#include "compute/log/function_properties.h"
 #include "compute/log/remote_commits.h"
 #include "compute/log/reply_dependency.h"
 #include "compute/log/request_log.h"
@@ -13,48 +10,17 @@
 
 extern "C" {
 #include "access/commit_hook.h"
-#include "access/htup_details.h"
 #include "access/xact.h"
 #include "access/xlog.h"
 #include "catalog/objectaccess.h"
-#include "catalog/pg_language.h"
-#include "catalog/pg_proc.h"
-#include "catalog/pg_type.h"
 #include "foreign/fdwapi.h"
 #include "storage/proc.h"
 #include "tcop/utility.h"
 #include "utils/fmgroids.h"
-#include "utils/syscache.h"
 }
 
 namespace baton::compute {
 namespace {
-
-/// The bundled libraries that have volatile functions, all of which act only on this compute.
-constexpr std::string_view kLocalLibraries[] = {"amcheck",
-                                                "autoinc",
-                                                "baton",
-                                                "insert_username",
-                                                "isn",
-                                                "lo",
-                                                "moddatetime",
-                                                "pageinspect",
-                                                "pg_buffercache",
-                                                "pg_freespacemap",
-                                                "pg_prewarm",
-                                                "pg_stat_statements",
-                                                "pg_trgm",
-                                                "pg_visibility",
-                                                "pgcrypto",
-                                                "pgrowlocks",
-                                                "pgstattuple",
-                                                "plpgsql",
-                                                "refint",
-                                                "sslinfo",
-                                                "tablefunc",
-                                                "tcn",
-                                                "uuid-ossp",
-                                                "baton_saved_state"};
 
 /// The last transaction that has already had an outside effect, as far as this compute can tell.
 LocalTransactionId immediate_effect_transaction_id = InvalidLocalTransactionId;
@@ -95,51 +61,13 @@ void begin_commit() {
   if (MyProc->vxid.lxid == deferred_effect_transaction_id) begin_remote_commits();
 }
 
-std::string_view get_text_attribute(HeapTuple function, AttrNumber attribute) {
-  const text* value = DatumGetTextPP(SysCacheGetAttrNotNull(PROCOID, function, attribute));
-  return {VARDATA_ANY(value), VARSIZE_ANY_EXHDR(value)};
-}
-
-bool is_trusted_language(Oid language_id) {
-  HeapTuple language = SearchSysCache1(LANGOID, ObjectIdGetDatum(language_id));
-  if (!HeapTupleIsValid(language)) return false;
-  const bool is_trusted = reinterpret_cast<Form_pg_language>(GETSTRUCT(language))->lanpltrusted;
-  ReleaseSysCache(language);
-  return is_trusted;
-}
-
-/// Only a volatile function may have side effects, and only an untrusted language can reach outside.
-bool can_act_outside(HeapTuple function) {
-  const auto* form = reinterpret_cast<Form_pg_proc>(GETSTRUCT(function));
-  if (form->provolatile != PROVOLATILE_VOLATILE || form->prolang == INTERNALlanguageId) return false;
-  // handle_wrapper_use covers these, whose effects wait for the commit.
-  if (form->prorettype == FDW_HANDLEROID) return false;
-  if (form->prolang != ClanguageId) return !is_trusted_language(form->prolang);
-  std::string_view library = get_text_attribute(function, Anum_pg_proc_probin);
-  library.remove_prefix(library.rfind('/') + 1);
-  if (std::ranges::count(kLocalLibraries, library) > 0) return false;
-  // Callbacks of indexes and dictionaries are often volatile by default. A handler of DO blocks looks like
-  // one.
-  const std::span argument_types(form->proargtypes.values, form->pronargs);
-  return std::ranges::count(argument_types, INTERNALOID) == 0 ||
-         get_text_attribute(function, Anum_pg_proc_prosrc).ends_with("_inline_handler");
-}
-
-bool can_act_outside(Oid function_id) {
-  HeapTuple function = SearchSysCache1(PROCOID, ObjectIdGetDatum(function_id));
-  if (!HeapTupleIsValid(function)) return true;
-  const bool result = can_act_outside(function);
-  ReleaseSysCache(function);
-  return result;
-}
-
 bool needs_function_hook(Oid function_id) {
   return (previous_needs_function_hook != nullptr && previous_needs_function_hook(function_id)) ||
-         can_act_outside(function_id);
+         can_function_act_outside(function_id);
 }
 
 void handle_function_event(FmgrHookEventType event, FmgrInfo* function, Datum* argument) {
-  if (event == FHET_START && can_act_outside(function->fn_oid)) prepare_immediate_effect();
+  if (event == FHET_START && can_function_act_outside(function->fn_oid)) prepare_immediate_effect();
   if (previous_function_hook != nullptr) previous_function_hook(event, function, argument);
 }
 

@@ -1,21 +1,23 @@
 #include "compute/log/reply_dependency.h"
 
 #include <algorithm>
-#include <array>
 #include <atomic>
 
+#include "compute/log/commit_stamps.h"
 #include "compute/log/quorum_flush.h"
 #include "compute/log/request_log.h"
+#include "compute/log/tracked_operations.h"
 #include "compute/shared_memory.h"
 
 #include "compute/postgres_api.h"
 
 extern "C" {
+#include "access/early_release.h"
+#include "access/parallel.h"
 #include "access/xact.h"
 #include "access/xloginsert.h"
 #include "catalog/objectaccess.h"
 #include "libpq/libpq.h"
-#include "storage/buf_internals.h"
 #include "storage/pmsignal.h"
 #include "storage/proc.h"
 #include "utils/fmgroids.h"
@@ -25,17 +27,10 @@ extern "C" {
 namespace baton::compute {
 namespace {
 
-/// A collision only delays a reply.
-constexpr size_t kPageSlotCount = 8192;
-
 struct DependencyState {
   alignas(PG_CACHE_LINE_SIZE) std::atomic<uint64_t> latest_commit_lsn;
-  /// The latest commit that may become visible before it is flushed. Every reply depends on it.
+  /// The latest commit that may become visible before it is flushed. Untracked requests depend on it.
   std::atomic<uint64_t> early_commit_lsn;
-  /// The latest commit because of which tuples were pruned or frozen, or index entries were removed.
-  alignas(PG_CACHE_LINE_SIZE) std::atomic<uint64_t> cleanup_lsn;
-  /// By a hash of the page: the latest commit because of which a heap page was pruned.
-  alignas(PG_CACHE_LINE_SIZE) std::array<std::atomic<uint64_t>, kPageSlotCount> page_cleanup_lsns;
 };
 
 enum class WaitMode {
@@ -50,8 +45,10 @@ enum class WaitMode {
 /// Null on a replica.
 DependencyState* state = nullptr;
 WaitMode wait_mode = WaitMode::kBeforeSend;
-/// The latest commit that the current request has observed, or ALL_VISIBLE_COMMITS.
+/// The latest commit that the current request or transaction has observed.
 XLogRecPtr observed_lsn = InvalidXLogRecPtr;
+/// observed_lsn may lack the observations of parallel workers.
+bool has_launched_workers = false;
 /// WAL that the next output depends on, and whose flush has not been requested.
 Lsn pending_lsn;
 XLogRecPtr own_commit_lsn = InvalidXLogRecPtr;
@@ -59,17 +56,6 @@ bool is_flush_request_due = false;
 /// The current transaction calls a function that returns a WAL position which may not be flushed.
 bool reports_insert_position = false;
 object_access_hook_type previous_access_hook = nullptr;
-
-void raise_lsn(std::atomic<uint64_t>& target, XLogRecPtr lsn) {
-  uint64_t current_lsn = target;
-  while (current_lsn < lsn && !target.compare_exchange_weak(current_lsn, lsn)) {
-  }
-}
-
-std::atomic<uint64_t>& get_page_cleanup_lsn(Buffer buffer) {
-  const BufferTag& tag = GetBufferDescriptor(buffer - 1)->tag;
-  return state->page_cleanup_lsns[(tag.relNumber * 0x9E3779B1U + tag.blockNum) % kPageSlotCount];
-}
 
 /// Returns the end of the unflushed commits at or below `lsn`, or 0 if there are none.
 Lsn find_unflushed_end(XLogRecPtr lsn) {
@@ -83,28 +69,43 @@ void flush_to(Lsn lsn) {
   if (lsn != Lsn()) XLogFlush(lsn.value);
 }
 
+/// A leader and its parallel workers exchange data outside pages, so each may know of any visible commit.
+XLogRecPtr get_observed_lsn() {
+  if (has_launched_workers || IsParallelWorker()) [[unlikely]] {
+    observed_lsn = std::max<uint64_t>(observed_lsn, state->early_commit_lsn);
+    has_launched_workers = ParallelContextActive();
+  }
+  return observed_lsn;
+}
+
 void observe_commits(XLogRecPtr lsn) {
   observed_lsn = std::max(observed_lsn, lsn);
   if (wait_mode == WaitMode::kAtObservation) [[unlikely]]
-    flush_to(find_unflushed_end(std::max<uint64_t>(lsn, state->cleanup_lsn)));
+    flush_to(find_unflushed_end(lsn));
+}
+
+/// pg_xact has one position for 32 transaction ids. Both it and the stamp are upper bounds.
+void observe_commit(TransactionId xid, XLogRecPtr group_lsn) {
+  observe_commits(std::min<uint64_t>(group_lsn, get_transaction_stamp(xid)));
+}
+
+void observe_workers() {
+  has_launched_workers = true;
+  observe_commits(state->early_commit_lsn);
 }
 
 void observe_buffer(Buffer buffer) {
-  // The buffer's lock orders this load after the cleanup.
-  observe_commits(get_page_cleanup_lsn(buffer).load(std::memory_order_relaxed));
+  // The buffer's lock, or the caller's barrier, orders this load after the change.
+  observe_commits(get_page_stamp(buffer).load(std::memory_order_relaxed));
 }
 
-bool has_unflushed_cleanup(Buffer buffer) {
-  return !BufferIsLocal(buffer) && Lsn(get_page_cleanup_lsn(buffer)) > get_published_commit_lsn();
+void stamp_buffer(Buffer buffer) {
+  const XLogRecPtr lsn = get_observed_lsn();
+  if (Lsn(lsn) > get_published_commit_lsn()) raise_lsn(get_page_stamp(buffer), lsn);
 }
 
-void publish_observations(Buffer buffer) {
-  // Only this session reads a local buffer, and its replies are released in order.
-  if (BufferIsLocal(buffer)) return;
-  const XLogRecPtr lsn = find_unflushed_end(observed_lsn).value;
-  // The visibility map can show a heap page's cleanup to a process that never locks that page.
-  raise_lsn(state->cleanup_lsn, lsn);
-  if (buffer != InvalidBuffer) raise_lsn(get_page_cleanup_lsn(buffer), lsn);
+bool has_unflushed_stamp(Buffer buffer) {
+  return !BufferIsLocal(buffer) && Lsn(get_page_stamp(buffer)) > get_published_commit_lsn();
 }
 
 XLogRecPtr insert_commit_record(uint8 info) {
@@ -118,8 +119,14 @@ XLogRecPtr insert_commit_record(uint8 info) {
 /// PostgreSQL calls this before the commit is visible, and flushes it first if the result is false.
 bool can_skip_flush() {
   is_flush_request_due = wait_mode == WaitMode::kInProxy;
-  if (is_flush_request_due) raise_lsn(state->early_commit_lsn, own_commit_lsn);
-  return is_flush_request_due;
+  if (!is_flush_request_due) return false;
+  raise_lsn(state->early_commit_lsn, own_commit_lsn);
+  raise_lsn(get_transaction_stamp(GetTopTransactionIdIfAny()), own_commit_lsn);
+  TransactionId* child_xids = nullptr;
+  const int child_count = xactGetCommittedChildren(&child_xids);
+  for (int index = 0; index < child_count; ++index)
+    raise_lsn(get_transaction_stamp(child_xids[index]), own_commit_lsn);
+  return true;
 }
 
 /// The request follows the release of the locks, because waking the proposer can preempt this process.
@@ -184,15 +191,18 @@ void prepare_send() {
 
 constexpr EarlyReleaseHooks kHooks = {.insert_commit_record = insert_commit_record,
                                       .can_skip_flush = can_skip_flush,
-                                      .observe_commits = observe_commits,
+                                      .observe_commit = observe_commit,
+                                      .observe_workers = observe_workers,
                                       .observe_buffer = observe_buffer,
-                                      .has_unflushed_cleanup = has_unflushed_cleanup,
-                                      .publish_observations = publish_observations};
+                                      .stamp_buffer = stamp_buffer,
+                                      .has_unflushed_stamp = has_unflushed_stamp};
 
 }  // namespace
 
 void init_reply_dependency() {
   register_shared_state("baton reply dependencies", &state);
+  init_commit_stamps();
+  init_tracked_operations();
   early_release_hooks = &kHooks;
   pq_send_hook = prepare_send;
   previous_access_hook = std::exchange(object_access_hook, detect_position_function);
@@ -201,7 +211,10 @@ void init_reply_dependency() {
 
 void reset_reply_dependency() {
   wait_mode = WaitMode::kInProxy;
-  observed_lsn = own_commit_lsn = InvalidXLogRecPtr;
+  own_commit_lsn = InvalidXLogRecPtr;
+  // An open scan can still change a page because of what an earlier request observed.
+  if (!IsTransactionOrTransactionBlock()) observed_lsn = InvalidXLogRecPtr;
+  reset_request_tracking();
 }
 
 void add_reply_dependency(Lsn lsn) {
@@ -212,14 +225,15 @@ void add_reply_dependency(Lsn lsn) {
 void require_durable_observations() {
   if (state == nullptr) return;
   wait_mode = WaitMode::kAtObservation;
+  record_untracked_operation();
   flush_pending_wal();
   flush_to(get_reply_dependency_lsn());
 }
 
 Lsn get_reply_dependency_lsn() {
   if (state == nullptr) return {};
-  // early_commit_lsn covers every way to observe a commit. observed_lsn adds the request's other records.
-  return find_unflushed_end(std::max<uint64_t>(observed_lsn, state->early_commit_lsn));
+  const XLogRecPtr lsn = get_observed_lsn();
+  return find_unflushed_end(is_request_tracked() ? lsn : std::max<uint64_t>(lsn, state->early_commit_lsn));
 }
 
 Lsn get_own_commit_lsn() { return Lsn(own_commit_lsn); }

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "compute/log/quorum_flush.h"
+#include "compute/logical/stored_state.h"
 #include "compute/warm_cache/wal_poller.h"
 #include "wal/segment.h"
 
@@ -55,6 +56,7 @@ size_t read_some_wal(char* output, Lsn lsn, size_t max_bytes) {
 }  // namespace
 
 void read_slot_wal(char* output, uint64_t page_lsn, size_t size_bytes, uint64_t record_lsn) {
+  unpack_mappings();
   size_t offset = 0;
   if (page_lsn < record_lsn) {
     offset = std::min(size_bytes, record_lsn - page_lsn);

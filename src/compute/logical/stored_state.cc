@@ -1,5 +1,7 @@
 #include "compute/logical/stored_state.h"
 
+#include <fcntl.h>
+
 #include "common/bytes.h"
 #include "common/checksum.h"
 #include "common/file.h"
@@ -76,6 +78,19 @@ Status restore_slot(std::string_view name, std::string_view content) {
   return write_file(get_snapshot_path(header.restart_lsn), reader.get_remaining());
 }
 
+/// Concurrent callers write equal bytes and truncate nothing, so they need no lock.
+Status write_packed_mappings() {
+  const StatusOr<std::string> content = read_file(wal::kPackedMappingsFile);
+  if (absl::IsNotFound(content.status())) return OkStatus();
+  RETURN_IF_ERROR(content.status());
+  for (wal::ByteReader reader(*content); !reader.get_remaining().empty();) {
+    const fs::path path = fs::path(kMappingDirectory) / reader.read_terminated_string();
+    ASSIGN_OR_RETURN(const FileDescriptor mapping, open_file(path, O_WRONLY | O_CREAT));
+    RETURN_IF_ERROR(write_at(mapping.get(), reader.read_bytes(reader.read_value<uint32_t>()), 0));
+  }
+  return remove_tree(wal::kPackedMappingsFile);
+}
+
 Status restore_files() {
   std::string origins(view_bytes(kOriginCheckpointMagic));
   std::error_code error;
@@ -85,9 +100,6 @@ Status restore_files() {
     ASSIGN_OR_RETURN(const std::string content, read_file(name));
     if (name.starts_with(wal::kSlotFilePrefix)) {
       RETURN_IF_ERROR(restore_slot(name.substr(wal::kSlotFilePrefix.size()), content));
-    } else if (name.starts_with(wal::kMappingFilePrefix)) {
-      RETURN_IF_ERROR(
-          write_file(fs::path(kMappingDirectory) / name.substr(wal::kMappingFilePrefix.size()), content));
     } else if (name.starts_with(wal::kOriginFilePrefix)) {
       // PostgreSQL's entry is a 2-byte id, 6 bytes of padding and the remote LSN.
       append_value(origins, uint64_t{std::strtoul(&name[wal::kOriginFilePrefix.size()], nullptr, 10)});
@@ -95,6 +107,8 @@ Status restore_files() {
     }
   }
   if (error) return make_errno_error(error.value(), "cannot list the data directory");
+  // Without a slot, nothing else would let a checkpoint find and remove them.
+  if (fs::is_empty("pg_replslot", error)) RETURN_IF_ERROR(write_packed_mappings());
   append_value(origins, compute_crc32c(origins));
   return write_file("pg_logical/replorigin_checkpoint", origins);
 }
@@ -130,7 +144,11 @@ void save_slot(const ReplicationSlotPersistentData* slot, const char* state, siz
   XLogFlush(end_lsn);
 }
 
-void remove_slot(const char* name) { XLogFlush(log_file(wal::kSlotFilePrefix, name, "")); }
+void remove_slot(const char* name) {
+  XLogFlush(log_file(wal::kSlotFilePrefix, name, ""));
+  // An error only postpones their removal.
+  write_packed_mappings().IgnoreError();
+}
 
 void save_all_slots() {
   for (int index = 0; index < max_replication_slots; ++index) {
@@ -142,7 +160,14 @@ void save_all_slots() {
   CheckPointReplicationSlots(/*is_shutdown=*/false);
 }
 
+void unpack_mappings() {
+  static bool is_unpacked = false;
+  if (!is_unpacked) run_or_raise("cannot restore the rewrite mappings", write_packed_mappings);
+  is_unpacked = true;
+}
+
 void save_mapping(const char* path) {
+  unpack_mappings();
   // A rewrite writes all its files before it completes the first.
   static TransactionId measured_xid = InvalidTransactionId;
   if (measured_xid != GetCurrentTransactionId() && measure_mapping_bytes() > kMaxMappingBytes) {

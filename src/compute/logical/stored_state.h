@@ -9,7 +9,7 @@ struct ReplicationSlotPersistentData;
 
 namespace baton::compute {
 
-/// Makes the postmaster turn the start-up archive's slots, mappings and origins into PostgreSQL's files.
+/// Makes the postmaster turn the start-up archive's slots and origins into PostgreSQL's files.
 void init_stored_replication_state();
 
 /// These two return when a quorum has the change.
@@ -18,6 +18,8 @@ void remove_slot(const char* name);
 /// Saves the current position of every slot.
 void save_all_slots();
 
+/// Creates the files of the mappings that this term has inherited, unless a process has done so.
+void unpack_mappings();
 void save_mapping(const char* path);
 void remove_mapping(const char* name);
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <atomic>
 #include <span>
 #include <utility>
 #include <vector>
@@ -9,15 +10,18 @@
 #include "common/lost_transaction.h"
 #include "compute/gateway/backend_io.h"
 #include "compute/log/outside_effects.h"
+#include "compute/shared_memory.h"
 
 #include "compute/postgres_api.h"
 
 extern "C" {
+#include "access/transam.h"
 #include "access/xact.h"
 #include "catalog/objectaccess.h"
 #include "replication/logical.h"
 #include "replication/slot.h"
 #include "storage/ipc.h"
+#include "storage/procarray.h"
 #include "tcop/backend_startup.h"
 #include "tcop/pquery.h"
 #include "utils/fmgroids.h"
@@ -55,6 +59,18 @@ struct SlotMove {
   /// The abort of this or an earlier open subtransaction reverts the move. Invalid once the move is final.
   SubTransactionId subtransaction_id;
 };
+
+/// A prepared transaction's moves of one slot. It counts as a pending reader of that slot.
+struct PreparedMove {
+  /// InvalidTransactionId if the entry is free, and kLockedEntryXid while a process uses the other fields.
+  std::atomic<TransactionId> xid;
+  SlotReference reference;
+  XLogRecPtr start_lsn;
+  /// The end of its last pg_replication_slot_advance, if any.
+  XLogRecPtr advanced_lsn;
+};
+constexpr TransactionId kLockedEntryXid = BootstrapTransactionId;
+std::array<PreparedMove, 1024>* prepared_moves = nullptr;
 
 /// The slots whose pending_reader_count includes this process, and its moves of them.
 std::vector<SlotReference> pending_slots;
@@ -170,14 +186,67 @@ void revert_move(const SlotMove& move) {
 }
 
 /// An advance has no result to deliver, so the next checkpoint may store its position.
+void finalize_advance(ReplicationSlot& slot, XLogRecPtr end_lsn) {
+  if (XLogRecPtrIsInvalid(slot.undelivered_lsn)) return;
+  slot.undelivered_lsn = std::max(slot.undelivered_lsn, std::min(end_lsn, slot.data.confirmed_flush));
+  slot.dirty = slot.just_dirtied = true;
+}
+
 void finalize_move(SlotMove& move) {
   move.subtransaction_id = InvalidSubTransactionId;
   if (move.returns_changes) return;
-  move.reference.update_slot([&](ReplicationSlot& slot) {
-    if (XLogRecPtrIsInvalid(slot.undelivered_lsn)) return;
-    slot.undelivered_lsn = std::max(slot.undelivered_lsn, std::min(move.end_lsn, slot.data.confirmed_flush));
-    slot.dirty = slot.just_dirtied = true;
-  });
+  move.reference.update_slot([&](ReplicationSlot& slot) { finalize_advance(slot, move.end_lsn); });
+}
+
+PreparedMove* lock_free_prepared_move() {
+  for (PreparedMove& entry : *prepared_moves) {
+    TransactionId free_xid = InvalidTransactionId;
+    if (entry.xid.compare_exchange_strong(free_xid, kLockedEntryXid)) return &entry;
+  }
+  return nullptr;
+}
+
+/// Transfers the moves of the transaction that has just been prepared to `prepared_moves`. If that table is
+/// full, the slot repeats their changes.
+void prepare_moves() {
+  for (const SlotReference& reference : pending_slots) {
+    XLogRecPtr start_lsn = PG_UINT64_MAX;
+    XLogRecPtr advanced_lsn = InvalidXLogRecPtr;
+    for (SlotMove& move : pending_moves) {
+      if (move.reference != reference || move.subtransaction_id == InvalidSubTransactionId) continue;
+      move.subtransaction_id = InvalidSubTransactionId;
+      start_lsn = std::min(start_lsn, move.start_lsn);
+      if (!move.returns_changes) advanced_lsn = move.end_lsn;
+    }
+    if (start_lsn == PG_UINT64_MAX) continue;
+    PreparedMove* entry = lock_free_prepared_move();
+    if (entry == nullptr) {
+      reference.update_slot([&](ReplicationSlot& slot) { request_rewind(slot, start_lsn); });
+      continue;
+    }
+    reference.update_slot([](ReplicationSlot& slot) { ++slot.pending_reader_count; });
+    entry->reference = reference;
+    entry->start_lsn = start_lsn;
+    entry->advanced_lsn = advanced_lsn;
+    entry->xid = GetTopTransactionIdIfAny();
+  }
+}
+
+/// Applies the outcome of each transaction in `prepared_moves` that has ended.
+void finish_prepared_moves() {
+  for (PreparedMove& entry : *prepared_moves) {
+    TransactionId xid = entry.xid;
+    if (!TransactionIdIsNormal(xid) || TransactionIdIsInProgress(xid)) continue;
+    // The slot's catalog_xmin retains the status of `xid`, unless the slot is dropped or invalidated.
+    const bool is_committed =
+        !TransactionIdPrecedes(xid, TransamVariables->oldestClogXid) && TransactionIdDidCommit(xid);
+    if (!entry.xid.compare_exchange_strong(xid, kLockedEntryXid)) continue;
+    entry.reference.update_slot([&](ReplicationSlot& slot) {
+      is_committed ? finalize_advance(slot, entry.advanced_lsn) : request_rewind(slot, entry.start_lsn);
+      remove_pending_reader(slot);
+    });
+    entry.xid = InvalidTransactionId;
+  }
 }
 
 /// Releases the WAL before each advance. That is irreversible, so a transaction that has yet to write its
@@ -230,10 +299,15 @@ void commit_moves() {
 void handle_transaction_event(XactEvent event, void* /*argument*/) {
   if (pending_slots.empty()) return;
   if (event == XACT_EVENT_PRE_COMMIT) return confirm_advances();
-  if (event != XACT_EVENT_ABORT && event != XACT_EVENT_COMMIT && event != XACT_EVENT_PREPARE) return;
-  event == XACT_EVENT_ABORT
-      ? abort_moves(TopSubTransactionId, is_executing_rollback(), GetTopTransactionIdIfAny())
-      : commit_moves();
+  if (event == XACT_EVENT_ABORT) {
+    abort_moves(TopSubTransactionId, is_executing_rollback(), GetTopTransactionIdIfAny());
+  } else if (event == XACT_EVENT_COMMIT) {
+    commit_moves();
+  } else if (event == XACT_EVENT_PREPARE) {
+    prepare_moves();
+  } else {
+    return;
+  }
   has_failed_subtransaction = false;
   if (MyClientTransport == nullptr) release_pending_slots();
 }
@@ -285,6 +359,7 @@ void prepare_slot_read(ObjectAccessType access, Oid class_id, Oid object_id, int
   if (access != OAT_FUNCTION_EXECUTE) return;
   const bool is_decoding = std::ranges::count(kFunctionIds, object_id) > 0;
   if (!is_decoding && std::ranges::count(kPositionFunctionIds, object_id) == 0) return;
+  finish_prepared_moves();
   // A request that the client has sent without waiting for the previous result proves no delivery.
   const gateway::SessionSlot* session = gateway::claimed_session;
   const bool is_pipelined =
@@ -300,6 +375,7 @@ void prepare_slot_read(ObjectAccessType access, Oid class_id, Oid object_id, int
 }  // namespace
 
 void init_undelivered_changes() {
+  register_shared_state("baton prepared slot moves", &prepared_moves);
   // Callbacks run in reverse order of registration, so this one follows the commits on foreign servers.
   RegisterXactCallback(handle_transaction_event, nullptr);
   previous_access_hook = std::exchange(object_access_hook, prepare_slot_read);
@@ -356,6 +432,7 @@ void rewind_streamed_slot() {
   ReplicationSlot& slot = *MyReplicationSlot;
   for (const TimePoint deadline = Clock::now() + kDeliveryTimeout;; pg_usleep(5000)) {
     CHECK_FOR_INTERRUPTS();
+    finish_prepared_moves();
     const bool has_timed_out = Clock::now() >= deadline;
     SpinLockAcquire(&slot.mutex);
     rewind_slot(slot);
@@ -378,6 +455,7 @@ void finish_slot_reads() {
 }
 
 void confirm_delivered_changes() {
+  finish_prepared_moves();
   for (ReplicationSlot& slot : get_slots()) {
     SpinLockAcquire(&slot.mutex);
     rewind_slot(slot);

@@ -142,6 +142,15 @@ bool has_backend_resources() {
          replorigin_session_origin != InvalidRepOriginId;
 }
 
+void list_backend_resources(absl::FunctionRef<void(const char*)> visit_name) {
+  if (has_temporary_objects || is_temporary_schema_kept)
+    visit_name(has_temporary_objects ? "temporary object" : "empty temporary schema");
+  if (check_advisory_locks()) visit_name("advisory lock");
+  if (HasHeldPortals()) visit_name("cursor WITH HOLD");
+  if (has_temporary_slot()) visit_name("temporary replication slot");
+  if (replorigin_session_origin != InvalidRepOriginId) visit_name("replication origin");
+}
+
 bool has_backend_resources_after_commit() {
   return OidIsValid(MyProc->tempNamespaceId) || has_backend_resources();
 }

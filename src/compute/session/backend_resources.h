@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 // Resources that exist only in one backend: temporary objects, session advisory locks, held cursors
 // and replication origins.
 
@@ -16,6 +18,8 @@ bool has_kept_temporary_schema();
 
 /// Counts only resources that would survive a rollback.
 bool has_backend_resources();
+/// Passes the name of each such kind of resource, and of a kept temporary schema, to `visit_name`.
+void list_backend_resources(absl::FunctionRef<void(const char*)> visit_name);
 
 /// Also counts the resources that the committing transaction creates.
 bool has_backend_resources_after_commit();

@@ -24,6 +24,9 @@ constexpr std::string_view kStatelessLibraries[] = {
     "dblink", "isn"};
 /// The same, but they define settings.
 constexpr std::string_view kLibrariesWithSettings[] = {"auto_explain", "pg_prewarm", "pg_trgm", "plpgsql"};
+/// Those of scripts/build-extensions, which count as listed in baton.stateless_libraries.
+constexpr std::string_view kExtensionLibraries[] = {"pg_cron", "pgaudit", "postgis-3", "postgis_topology-3",
+                                                    "vector",  "wal2json"};
 constexpr std::string_view kStatefulFunctions[] = {"dblink_connect", "accept_weak_input"};
 /// The names of PostgreSQL's encoding conversions, such as utf8_and_win, start with one of these.
 constexpr std::string_view kConversionPrefixes[] = {"utf8_and_", "euc_", "latin_and_", "latin2_and_",
@@ -47,6 +50,7 @@ char* additional_stateless_libraries = nullptr;
 absl::node_hash_map<std::string, Library> libraries;
 absl::flat_hash_map<void*, Function> functions;
 Pin library_pin = Pin::kNone;
+const char* pinning_library = "";
 bool has_entry_changed = false;
 /// An entry whose libraries are all loaded.
 std::string loaded_entry;
@@ -60,7 +64,7 @@ Library classify_library(const std::string& name) {
   const std::vector<std::string> additional_names =
       absl::StrSplit(additional_stateless_libraries, absl::ByAnyChar(", "));
   if (std::ranges::count(kLibrariesWithSettings, name) != 0 ||
-      std::ranges::count(additional_names, name) != 0) {
+      std::ranges::count(kExtensionLibraries, name) != 0 || std::ranges::count(additional_names, name) != 0) {
     return {.name = name, .has_settings = true};
   }
   // No other session may use their cached connections or publications, but they rebuild those by themselves.
@@ -82,9 +86,15 @@ bool is_listed_by_session(std::string_view name) {
   return false;
 }
 
+void raise_pin(Pin pin, const Library& library) {
+  if (pin <= library_pin) return;
+  library_pin = pin;
+  pinning_library = library.name.c_str();
+}
+
 void record_use(Library* library) {
   if (attached_session == nullptr) return;
-  library_pin = std::max(library_pin, library->pin);
+  raise_pin(library->pin, *library);
   if (!library->has_settings ||
       std::exchange(library->user_session_id, attached_session->id) == attached_session->id ||
       is_listed_by_session(library->name)) {
@@ -117,7 +127,7 @@ void use_function(void* address) {
                                   std::ranges::count(kStatefulFunctions, name) != 0})
                 .first;
   }
-  if (found->second.is_stateful) library_pin = Pin::kImmovable;
+  if (found->second.is_stateful) raise_pin(Pin::kImmovable, *found->second.library);
   record_use(found->second.library);
 }
 
@@ -163,5 +173,7 @@ void report_libraries(ChangeVisitor visit_change, ReportMode mode) {
 }
 
 Pin get_library_pin() { return library_pin; }
+
+const char* get_pinning_library() { return pinning_library; }
 
 }  // namespace baton::compute::session

@@ -19,5 +19,7 @@ void report_libraries(ChangeVisitor visit_change, ReportMode mode);
 
 /// The pin lasts until the session ends, because PostgreSQL cannot unload a library.
 Pin get_library_pin();
+/// Returns the name of the library that has caused that pin.
+const char* get_pinning_library();
 
 }  // namespace baton::compute::session

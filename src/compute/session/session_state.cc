@@ -12,12 +12,14 @@
 #include "compute/session/literal_records.h"
 #include "compute/session/named_statements.h"
 #include "compute/session/outdated_definitions.h"
+#include "compute/session/pinned_sessions.h"
 #include "compute/session/plan_sharing.h"
 #include "compute/session/sequence_values.h"
 #include "compute/session/session_registry.h"
 #include "compute/session/settings.h"
 #include "compute/session/statement_definition.h"
 #include "compute/session/unnamed_statement.h"
+#include "compute/session/unnamed_statement_cache.h"
 
 extern "C" {
 #include "pgstat.h"
@@ -46,6 +48,7 @@ void prepare_backend() {
   install_named_statement_hooks();
   install_unnamed_statement_hook();
   install_literal_record_hooks();
+  install_statement_reuse_hooks();
   install_sequence_hooks();
   install_library_hooks();
   install_resource_hooks();
@@ -132,19 +135,6 @@ std::string_view find_entry(std::span<const Entry> entries, EntryKind kind) {
   return entry != entries.end() ? entry->value : std::string_view();
 }
 
-/// A session that continues on another backend expects its counters to have been published, as does
-/// a program that has closed its connection. A busy backend publishes them at PostgreSQL's own interval.
-void flush_statistics_within_budget() {
-  constexpr TimestampTz kIntervalUs = 5000;
-  constexpr int64_t kBurstCount = 20'000;
-  static TimestampTz budget_start_time = 0;
-  const TimestampTz now = GetCurrentStatementStartTimestamp();
-  budget_start_time = std::max(budget_start_time, now - kBurstCount * kIntervalUs);
-  if (budget_start_time + kIntervalUs > now || IsTransactionOrTransactionBlock()) return;
-  budget_start_time += kIntervalUs;
-  pgstat_report_stat(/*force=*/true);
-}
-
 /// An entry that has returned to its stored value is no change for its component.
 void revert_partial_entry(std::string_view key, ChangeVisitor visit_change) {
   const StoredSession& session = *attached_session;
@@ -193,6 +183,7 @@ void init_session_state() {
   init_libraries();
   init_listen_channels();
   init_backend_resources();
+  init_pinned_sessions();
 }
 
 void init_pooled_backend(uint32_t role_oid, uint32_t database_oid) {
@@ -312,12 +303,18 @@ bool peek_state_changes(ChangeVisitor visit_change) {
   return true;
 }
 
-Pin get_pin() {
+static Pin compute_pin() {
   if (has_backend_resources() || (attached_session != nullptr && attached_session->has_unreported_state))
     return Pin::kImmovable;
   if (GetListenChannels() != NIL) return std::max(get_library_pin(), Pin::kMovableAtHandover);
   const bool is_pinned = has_pinning_setting() || has_kept_temporary_schema();
   return std::max(get_library_pin(), is_pinned ? Pin::kMovable : Pin::kNone);
+}
+
+Pin get_pin() {
+  const Pin pin = compute_pin();
+  publish_pin(pin);
+  return pin;
 }
 
 void detach_session() {
@@ -330,7 +327,17 @@ void detach_session() {
   detach_literal_records();
   detach_sequence_values();
   attached_session = nullptr;
-  flush_statistics_within_budget();
+}
+
+void flush_statistics_within_budget() {
+  constexpr TimestampTz kIntervalUs = 5000;
+  constexpr int64_t kBurstCount = 20'000;
+  static TimestampTz budget_start_time = 0;
+  const TimestampTz now = GetCurrentStatementStartTimestamp();
+  budget_start_time = std::max(budget_start_time, now - kBurstCount * kIntervalUs);
+  if (budget_start_time + kIntervalUs > now || IsTransactionOrTransactionBlock()) return;
+  budget_start_time += kIntervalUs;
+  pgstat_report_stat(/*force=*/true);
 }
 
 }  // namespace baton::compute::session

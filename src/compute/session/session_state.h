@@ -125,5 +125,8 @@ Pin get_pin();
 /// Also call it after open_session() or attach_session() raised an error. A login trigger may have left
 /// a pin by then, in which case the backend must exit.
 void detach_session();
+/// A session that continues on another backend expects its counters to have been published, as does
+/// a program that has closed its connection. A busy backend publishes them at PostgreSQL's own interval.
+void flush_statistics_within_budget();
 
 }  // namespace baton::compute::session

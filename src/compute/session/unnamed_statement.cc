@@ -2,6 +2,7 @@
 
 #include "common/lost_transaction.h"
 #include "compute/session/statement_definition.h"
+#include "compute/session/unnamed_statement_cache.h"
 
 extern "C" {
 #include "parser/parser.h"
@@ -41,7 +42,8 @@ void attach_unnamed_statement() {
   // On another backend, the session may have converted the statement's literals again.
   const bool is_current = !UnnamedStatementChanged && owner_id == CacheOwnerId &&
                           owner_version == attached_session->unnamed_statement_version;
-  if (!is_current && unnamed_stmt_psrc != nullptr) DropCachedPlan(std::exchange(unnamed_stmt_psrc, nullptr));
+  if (!is_current && unnamed_stmt_psrc != nullptr)
+    release_unnamed_statement(std::exchange(unnamed_stmt_psrc, nullptr));
   UnnamedStatementChanged = false;
   owner_id = CacheOwnerId;
   owner_version = attached_session->unnamed_statement_version;

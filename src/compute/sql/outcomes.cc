@@ -7,6 +7,7 @@
 #include "compute/sql/outcomes.h"
 
 #include "common/import_subscription.h"
+#include "common/lost_data.h"
 #include "compute/spec.h"
 
 #include "compute/sql/arguments.h"
@@ -46,6 +47,7 @@ struct TransactionTags {
 };
 
 TransactionTags tags;
+char* data_lost_after = nullptr;
 
 void handle_transaction_event(XactEvent event, void* /*argument*/) {
   if (event == XACT_EVENT_PRE_PREPARE) {
@@ -149,6 +151,22 @@ Outcome resolve_outcome(text* token) {
               "Call baton.get_outcome() in the source, or drop the subscription %s of an abandoned import.",
               kImportSubscription));
     }
+    if (const char* source_name = find_incomplete_source()) {
+      ereport(ERROR, errcode(ERRCODE_OBJECT_NOT_IN_PREREQUISITE_STATE),
+              errmsg("the outcome of token \"%s\" is unknown", text_to_cstring(token)),
+              errdetail("This database has rows of another one without their tokens, from %s.",
+                        strstr(source_name, kSubscriptionSourcePrefix) != nullptr ? source_name : "a dump"),
+              errhint(kIncompleteSourceHint));
+    }
+    if (data_lost_after[0] != '\0') {
+      ereport(
+          ERROR, errcode(ERRCODE_OBJECT_NOT_IN_PREREQUISITE_STATE),
+          errmsg("the outcome of token \"%s\" is unknown", text_to_cstring(token)),
+          errdetail("This tenant was restored from a backup, which may lack commits after %s.",
+                    data_lost_after),
+          errhint("Once no client has a token from before the restoration, reset the tenant's setting %s.",
+                  kDataLostAfterParameter));
+    }
     insert_aborted_token(token);
     outcome = Outcome::kAborted;
   }
@@ -173,6 +191,13 @@ int64_t purge_tokens(Datum older_than) {
 }
 
 }  // namespace
+
+void init_outcomes() {
+  DefineCustomStringVariable(kDataLostAfterParameter,
+                             "The time after which a restored tenant may have lost commits.",
+                             "While it is set, an unknown token has no outcome.", &data_lost_after, "",
+                             PGC_SIGHUP, 0, nullptr, nullptr, nullptr);
+}
 
 void insert_tagged_tokens() {
   for (int index = 0; index < list_length(tags.tokens); ++index)

@@ -9,15 +9,19 @@
 
 extern "C" {
 #include "access/table.h"
+#include "access/xact.h"
 #include "catalog/dependency.h"
 #include "catalog/namespace.h"
 #include "catalog/pg_database.h"
+#include "catalog/pg_extension_d.h"
 #include "catalog/pg_proc.h"
 #include "commands/copy.h"
+#include "commands/dbcommands.h"
 #include "commands/extension.h"
 #include "executor/spi.h"
 #include "mb/pg_wchar.h"
 #include "nodes/makefuncs.h"
+#include "storage/lmgr.h"
 #include "tcop/utility.h"
 #include "utils/acl.h"
 #include "utils/builtins.h"
@@ -29,6 +33,7 @@ namespace baton::compute {
 namespace {
 
 constexpr std::string_view kRestoreParameter = "outcome_tokens.restore";
+constexpr std::string_view kCompleteParameter = "outcome_tokens.complete";
 constexpr size_t kColumnCount = 3;
 
 ProcessUtility_hook_type previous_utility_hook = nullptr;
@@ -57,21 +62,22 @@ void export_tokens(QueryCompletion* completion) {
   if (completion != nullptr) SetQueryCompletion(completion, CMDTAG_COPY, row_count);
 }
 
-/// Returns null unless `node` sets kRestoreParameter to a value.
-const char* find_dumped_rows(Node* node) {
+/// Returns null unless `node` sets `parameter_name` to a value.
+const char* find_assigned_value(Node* node, std::string_view parameter_name) {
   if (!IsA(node, VariableSetStmt)) return nullptr;
   auto* statement = reinterpret_cast<VariableSetStmt*>(node);
-  return statement->kind == VAR_SET_VALUE && statement->name == kRestoreParameter
+  return statement->kind == VAR_SET_VALUE && statement->name == parameter_name
              ? ExtractSetVariableArgs(statement)
              : nullptr;
 }
 
-/// `pg_dump --create` and pg_dumpall create their databases from template0.
-void create_missing_extension() {
-  if (OidIsValid(get_extension_oid("baton", /*missing_ok=*/true))) return;
-  SPI_connect();
-  SPI_execute("CREATE EXTENSION baton", /*read_only=*/false, 0);
-  SPI_finish();
+void set_sources_complete(const char* value, bool is_top_level) {
+  // A final verdict cannot rest on a declaration that may still be rolled back.
+  PreventInTransactionBlock(is_top_level, "SET outcome_tokens.complete");
+  PreventCommandIfReadOnly("SET outcome_tokens.complete");
+  if (!object_ownercheck(DatabaseRelationId, MyDatabaseId, GetUserId()))
+    aclcheck_error(ACLCHECK_NOT_OWNER, OBJECT_DATABASE, get_database_name(MyDatabaseId));
+  if (DatumGetBool(DirectFunctionCall1(boolin, CStringGetDatum(value)))) complete_token_sources();
 }
 
 /// A role that may tag transactions can already commit any unresolved token.
@@ -125,12 +131,26 @@ void process_utility(PlannedStmt* statement, const char* query, bool is_tree_rea
                      ProcessUtilityContext context, ParamListInfo parameters, QueryEnvironment* environment,
                      DestReceiver* destination, QueryCompletion* completion) {
   if (is_token_export_by_owner(statement->utilityStmt)) return export_tokens(completion);
-  if (const char* rows = find_dumped_rows(statement->utilityStmt)) return restore_tokens(rows);
+  if (const char* rows = find_assigned_value(statement->utilityStmt, kRestoreParameter))
+    return restore_tokens(rows);
+  if (const char* value = find_assigned_value(statement->utilityStmt, kCompleteParameter))
+    return set_sources_complete(value, context == PROCESS_UTILITY_TOPLEVEL);
   (previous_utility_hook != nullptr ? previous_utility_hook : standard_ProcessUtility)(
       statement, query, is_tree_read_only, context, parameters, environment, destination, completion);
 }
 
 }  // namespace
+
+void create_missing_extension() {
+  if (OidIsValid(get_extension_oid("baton", /*missing_ok=*/true))) return;
+  // Several workers of a parallel restore can get here.
+  LockDatabaseObject(ExtensionRelationId, InvalidOid, 0, ExclusiveLock);
+  if (OidIsValid(get_extension_oid("baton", /*missing_ok=*/true)))
+    return UnlockDatabaseObject(ExtensionRelationId, InvalidOid, 0, ExclusiveLock);
+  SPI_connect();
+  SPI_execute("CREATE EXTENSION baton", /*read_only=*/false, 0);
+  SPI_finish();
+}
 
 void init_token_dumps() { previous_utility_hook = std::exchange(ProcessUtility_hook, process_utility); }
 

@@ -4,6 +4,7 @@
 #include <array>
 #include <cstring>
 #include <span>
+#include <string_view>
 #include <utility>
 
 extern "C" {
@@ -13,7 +14,10 @@ extern "C" {
 #include "access/xact.h"
 #include "catalog/indexing.h"
 #include "catalog/namespace.h"
+#include "common/string.h"
+#include "mb/pg_wchar.h"
 #include "storage/bufmgr.h"
+#include "storage/lmgr.h"
 #include "utils/builtins.h"
 #include "utils/fmgroids.h"
 #include "utils/lsyscache.h"
@@ -162,6 +166,89 @@ void store_fingerprints(Relation table, std::span<Fingerprint> fingerprints) {
   CommandCounterIncrement();
 }
 
+bool has_fingerprint(Relation table, const text* token) {
+  const Fingerprint fingerprint = make_fingerprint(token);
+  const FingerprintRow row = find_fingerprint_row(table, fingerprint);
+  return std::ranges::count(std::span(row.descending_fingerprints).first(row.count), fingerprint) > 0;
+}
+
+/// Returns `token` itself if it has no equivalent in `target_encoding`.
+text* convert_token(text* token, int source_encoding, int target_encoding) {
+  const Oid function_id = FindDefaultConversionProc(source_encoding, target_encoding);
+  if (!OidIsValid(function_id)) return token;
+  std::array<unsigned char, kMaxTokenBytes * MAX_CONVERSION_GROWTH * MAX_CONVERSION_GROWTH + 1> output;
+  const int size_bytes = VARSIZE_ANY_EXHDR(token);
+  const int converted_bytes = pg_do_encoding_conversion_buf(
+      function_id, source_encoding, target_encoding, reinterpret_cast<unsigned char*>(VARDATA_ANY(token)),
+      size_bytes, output.data(), output.size(), /*noError=*/true);
+  return converted_bytes == size_bytes ? cstring_to_text(reinterpret_cast<char*>(output.data())) : token;
+}
+
+/// A fingerprint is that of the token's bytes in the database that purged it, which a dump may have left.
+bool has_fingerprint_in_any_encoding(Relation table, text* token) {
+  if (has_fingerprint(table, token)) return true;
+  if (pg_is_ascii(text_to_cstring(token))) return false;
+  text* unicode_token = convert_token(token, GetDatabaseEncoding(), PG_UTF8);
+  for (int encoding = 0; encoding < _PG_LAST_ENCODING_; ++encoding) {
+    if (has_fingerprint(table, convert_token(unicode_token, PG_UTF8, encoding))) return true;
+  }
+  return false;
+}
+
+Outcome find_row(Relation table, text* token) {
+  ScanKeyData key;
+  ScanKeyInit(&key, kTokenColumn, BTEqualStrategyNumber, F_TEXTEQ, PointerGetDatum(token));
+  SysScanDesc scan =
+      systable_beginscan(table, RelationGetPrimaryKeyIndex(table), true, SnapshotSelf, 1, &key);
+  Outcome outcome = Outcome::kUnresolved;
+  if (HeapTuple row = systable_getnext(scan)) {
+    const bool is_committed = DatumGetBool(get_column(table, row, kIsCommittedColumn));
+    outcome = is_committed ? Outcome::kCommitted : Outcome::kAborted;
+  }
+  systable_endscan(scan);
+  return outcome;
+}
+
+// The rows of a source also have `resolved_at` infinity. Their `token` is a prefix and the source's name.
+
+constexpr char kSourcePrefix = '\2';
+/// Patch 94 writes such rows.
+constexpr char kCompleteSourcePrefix = '\3';
+
+text* make_source_key(char prefix, const char* source_name) {
+  return cstring_to_text(psprintf("%c%s", prefix, source_name));
+}
+
+bool has_source_row(Relation table, char prefix, const char* source_name) {
+  return find_row(table, make_source_key(prefix, source_name)) != Outcome::kUnresolved;
+}
+
+struct SourceRow {
+  ItemPointerData id = {};
+  /// Null if there is no such row.
+  const char* name = nullptr;
+};
+
+SourceRow find_incomplete_source_row(Relation table) {
+  ScanKeyData keys[2];
+  ScanKeyInit(&keys[0], kTokenColumn, BTGreaterEqualStrategyNumber, F_TEXT_GE,
+              PointerGetDatum(make_source_key(kSourcePrefix, "")));
+  ScanKeyInit(&keys[1], kTokenColumn, BTLessStrategyNumber, F_TEXT_LT,
+              PointerGetDatum(make_source_key(kSourcePrefix + 1, "")));
+  SysScanDesc scan =
+      systable_beginscan(table, RelationGetPrimaryKeyIndex(table), true, SnapshotSelf, lengthof(keys), keys);
+  SourceRow result;
+  while (HeapTuple row = systable_getnext(scan)) {
+    if (!TIMESTAMP_IS_NOEND(DatumGetTimestampTz(get_column(table, row, kResolvedAtColumn)))) continue;
+    const char* name = TextDatumGetCString(get_column(table, row, kTokenColumn)) + 1;
+    if (has_source_row(table, kCompleteSourcePrefix, name)) continue;
+    result = {row->t_self, name};
+    break;
+  }
+  systable_endscan(scan);
+  return result;
+}
+
 }  // namespace
 
 Relation open_token_table(LOCKMODE lock_mode) {
@@ -177,24 +264,14 @@ Relation open_token_table(LOCKMODE lock_mode) {
 
 bool is_purged_commit(text* token) {
   Relation table = open_token_table();
-  const Fingerprint fingerprint = make_fingerprint(token);
-  const FingerprintRow row = find_fingerprint_row(table, fingerprint);
+  const bool is_purged = has_fingerprint_in_any_encoding(table, token);
   table_close(table, NoLock);
-  return std::ranges::count(std::span(row.descending_fingerprints).first(row.count), fingerprint) > 0;
+  return is_purged;
 }
 
 Outcome find_outcome(text* token) {
   Relation table = open_token_table();
-  ScanKeyData key;
-  ScanKeyInit(&key, kTokenColumn, BTEqualStrategyNumber, F_TEXTEQ, PointerGetDatum(token));
-  SysScanDesc scan =
-      systable_beginscan(table, RelationGetPrimaryKeyIndex(table), true, SnapshotSelf, 1, &key);
-  Outcome outcome = Outcome::kUnresolved;
-  if (HeapTuple row = systable_getnext(scan)) {
-    const bool is_committed = DatumGetBool(get_column(table, row, kIsCommittedColumn));
-    outcome = is_committed ? Outcome::kCommitted : Outcome::kAborted;
-  }
-  systable_endscan(scan);
+  const Outcome outcome = find_row(table, token);
   table_close(table, NoLock);
   return outcome;
 }
@@ -216,7 +293,7 @@ void insert_aborted_token(text* token) {
 }
 
 bool merge_token_row(Relation table, text* token, bool is_committed, TimestampTz resolution_time) {
-  if (TIMESTAMP_IS_NOEND(resolution_time)) {
+  if (TIMESTAMP_IS_NOEND(resolution_time) && *VARDATA_ANY(token) == kFingerprintPrefix) {
     FingerprintRow row = decode_fingerprints(token);
     store_fingerprints(table, std::span(row.descending_fingerprints).first(row.count));
     return true;
@@ -252,6 +329,50 @@ int64_t delete_tokens_before(TimestampTz time) {
   UnregisterSnapshot(snapshot);
   table_close(table, NoLock);
   return row_count;
+}
+
+bool may_have_committed_tokens() {
+  Relation table = open_token_table(AccessShareLock);
+  SysScanDesc scan = systable_beginscan(table, InvalidOid, false, GetActiveSnapshot(), 0, nullptr);
+  HeapTuple row = systable_getnext(scan);
+  while (row != nullptr && !DatumGetBool(get_column(table, row, kIsCommittedColumn)) &&
+         !TIMESTAMP_IS_NOEND(DatumGetTimestampTz(get_column(table, row, kResolvedAtColumn))))
+    row = systable_getnext(scan);
+  systable_endscan(scan);
+  table_close(table, AccessShareLock);
+  return row != nullptr;
+}
+
+bool insert_token_source(const char* source_name) {
+  // Neither lock outlasts this call, so the workers of a parallel restore do not wait for each other's rows.
+  Relation table = open_token_table();
+  LockDatabaseObject(RelationRelationId, RelationGetRelid(table), kTokenColumn, ExclusiveLock);
+  const bool is_new = !has_source_row(table, kSourcePrefix, source_name) &&
+                      !has_source_row(table, kCompleteSourcePrefix, source_name);
+  if (is_new)
+    freeze_row(table, insert_row(table, make_source_key(kSourcePrefix, source_name), false, DT_NOEND));
+  UnlockDatabaseObject(RelationRelationId, RelationGetRelid(table), kTokenColumn, ExclusiveLock);
+  table_close(table, RowExclusiveLock);
+  return is_new;
+}
+
+const char* find_incomplete_source() {
+  Relation table = open_token_table();
+  const char* source_name = find_incomplete_source_row(table).name;
+  table_close(table, NoLock);
+  return source_name;
+}
+
+void complete_token_sources() {
+  Relation table = open_token_table(ExclusiveLock);
+  for (SourceRow row = find_incomplete_source_row(table); row.name != nullptr;
+       row = find_incomplete_source_row(table)) {
+    if (std::string_view(row.name).starts_with(kSubscriptionSourcePrefix))
+      insert_row(table, make_source_key(kCompleteSourcePrefix, row.name), /*is_committed=*/false, DT_NOEND);
+    CatalogTupleDelete(table, &row.id);
+    CommandCounterIncrement();
+  }
+  table_close(table, NoLock);
 }
 
 }  // namespace baton::compute

@@ -40,4 +40,24 @@ int64_t delete_tokens_before(TimestampTz time);
 /// after find_outcome, so that a concurrent purge cannot hide the token from both.
 bool is_purged_commit(text* token);
 
+// A source is a dump or subscription that has delivered rows of a database with tokens. It is complete once
+// those tokens are restored, or the owner has declared that no client needs them.
+
+inline constexpr const char* kSubscriptionSourcePrefix = "subscription ";
+inline constexpr char kIncompleteSourceHint[] =
+    "Ask the source for the outcomes of its tokens. Once no client needs those, run "
+    "SET outcome_tokens.complete = on as the owner of this database.";
+
+/// Returns false only if every token is aborted and none was purged or is missing.
+bool may_have_committed_tokens();
+
+/// Records a source, whether or not the current transaction commits. Returns false if it is known.
+bool insert_token_source(const char* source_name);
+
+/// Returns the name of an incomplete source, or null.
+const char* find_incomplete_source();
+
+/// A subscription then stays complete, but another restore of a dump counts again.
+void complete_token_sources();
+
 }  // namespace baton::compute

@@ -40,11 +40,21 @@ off_t get_offset(uint32_t slot_index) { return off_t{slot_index / kCacheFileCoun
 }  // namespace
 
 bool read_slot(uint32_t slot_index, void* page) {
-  return pread(get_descriptor(slot_index % kCacheFileCount), page, BLCKSZ, get_offset(slot_index)) == BLCKSZ;
+  // The pool runs another backend only while this one reports a wait.
+  pgstat_report_wait_start(WAIT_EVENT_DATA_FILE_READ);
+  const ssize_t read_bytes =
+      pread(get_descriptor(slot_index % kCacheFileCount), page, BLCKSZ, get_offset(slot_index));
+  pgstat_report_wait_end();
+  return read_bytes == BLCKSZ;
 }
 
 bool write_slot(uint32_t slot_index, const void* page) {
   return pwrite(get_descriptor(slot_index % kCacheFileCount), page, BLCKSZ, get_offset(slot_index)) == BLCKSZ;
+}
+
+void prefetch_slot(uint32_t slot_index) {
+  posix_fadvise(get_descriptor(slot_index % kCacheFileCount), get_offset(slot_index), BLCKSZ,
+                POSIX_FADV_WILLNEED);
 }
 
 void write_back_stripe(uint32_t stripe_index, uint32_t file_index) {
@@ -57,13 +67,11 @@ void truncate_cache_files(uint32_t slot_count) {
     std::ignore = ftruncate(get_descriptor(file_index), get_offset(slot_count + kCacheFileCount - 1));
 }
 
-DiskSpace measure_disk_space() {
+int64_t measure_spare_disk_bytes() {
   struct statvfs disk{};
-  if (statvfs(".", &disk) != 0) return DiskSpace::kBelowReserve;
+  if (statvfs(".", &disk) != 0) return 0;
   const uint64_t reserve_bytes = std::min(kReserveBytes, disk.f_blocks * disk.f_frsize / 5);
-  const uint64_t available_bytes = disk.f_bavail * disk.f_frsize;
-  if (available_bytes >= reserve_bytes) return DiskSpace::kAmple;
-  return available_bytes >= reserve_bytes / 2 ? DiskSpace::kBelowReserve : DiskSpace::kBelowHalfReserve;
+  return static_cast<int64_t>(disk.f_bavail * disk.f_frsize - reserve_bytes);
 }
 
 }  // namespace baton::compute

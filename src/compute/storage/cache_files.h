@@ -14,18 +14,15 @@ inline constexpr uint32_t kStripeSlotCount = 16 * kCacheFileCount;
 /// Both return whether they transferred a whole page.
 bool read_slot(uint32_t slot_index, void* page);
 bool write_slot(uint32_t slot_index, const void* page);
+/// Starts to read the slot into the kernel's page cache.
+void prefetch_slot(uint32_t slot_index);
 
 /// Writes one file's part of a stripe to the disk, and waits for that. Gives no durability.
 void write_back_stripe(uint32_t stripe_index, uint32_t file_index);
 /// Frees the disk space of the slots from `slot_count` on.
 void truncate_cache_files(uint32_t slot_count);
 
-/// Compares the available space with a reserve of 8 GiB, or a fifth of a smaller file system.
-enum class DiskSpace {
-  kAmple,
-  kBelowReserve,
-  kBelowHalfReserve,
-};
-DiskSpace measure_disk_space();
+/// Returns the available space minus a reserve of 8 GiB, or of a fifth of a smaller file system.
+int64_t measure_spare_disk_bytes();
 
 }  // namespace baton::compute

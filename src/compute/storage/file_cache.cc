@@ -7,54 +7,51 @@
 #include "common/checksum.h"
 #include "common/units.h"
 #include "compute/storage/cache_files.h"
+#include "compute/storage/cache_fill.h"
+#include "compute/storage/cache_worker.h"
 #include "compute/storage/shared_state.h"
 #include "compute/storage/slot_table.h"
 // clang-format off
 #include "compute/storage/postgres_storage_api.h"
-#include "compute/worker_sleep.h"
 // clang-format on
-
-extern "C" {
-#include "postmaster/bgworker.h"
-#include "tcop/tcopprot.h"
-}
 
 namespace baton::compute {
 namespace {
 
-/// The automatic size, as a multiple of shared buffers.
-constexpr int64_t kAutomaticSizeFactor = 8;
+/// The automatic size, as a multiple of shared buffers. The index of a full cache takes a fifth of their
+/// memory.
+constexpr int64_t kAutomaticSizeFactor = 32;
+/// A single cache gets two thirds of the space above the reserve.
+constexpr int64_t kFreeSpaceFactor = 2;
 /// The automatic cache admits this many new pages per random read, and saves up at most kMaxAdmissionCount.
 constexpr int kAdmissionsPerRead = 2;
 constexpr int kMaxAdmissionCount = 256;
-/// A process measures the disk space once per this many insertions.
+/// The disk space is measured once per this many insertions.
 constexpr uint32_t kSpaceCheckInterval = 256;
 /// A smaller cache has no worker, and leaves its writeback to the kernel.
 constexpr uint32_t kMinWorkerSlotCount = 4096;
-constexpr Duration kMaintenanceInterval = 250ms;
-/// Limits the worker's writeback to 128 MB/s, one request at a time.
-constexpr Duration kWritebackPause = 1ms;
-/// While disk space is short, the automatic cache releases this many slots at a time.
-constexpr uint32_t kShrinkSlotCount = 4096;
+/// A stripe is written back this long after its first change, so that a hot page is not written each time.
+constexpr uint32_t kWritebackDelaySeconds = 5;
+/// While disk space is short, the automatic cache releases at most this many slots at a time.
+constexpr uint32_t kMaxShrinkSlotCount = 16384;
 
 struct SharedCacheState {
   /// Indexed by relation hash. A page is valid only in the generation in which it was stored.
   std::array<std::atomic<uint32_t>, 4096> generations;
-  std::atomic<bool> has_worker;
   alignas(64) std::atomic<int> admission_count;
-  std::atomic<uint32_t> last_inserted_slot;
+  std::atomic<uint32_t> space_check_count;
+  std::atomic<bool> has_disk_space;
 };
 
-/// Both are null if the size is 0.
+/// These are null if the size is 0.
 SharedCacheState* state = nullptr;
 SlotTable* slots = nullptr;
+/// For each stripe, the value of get_time_seconds() at which its writeback is due, or 0 if it is clean.
+std::atomic<uint32_t>* writeback_times = nullptr;
+
+uint32_t get_time_seconds() { return Clock::now().time_since_epoch() / 1s; }
 
 bool is_automatic() { return storage_settings.file_cache_blocks < 0; }
-
-uint32_t get_slot_count() {
-  return is_automatic() ? std::min<int64_t>(kAutomaticSizeFactor * NBuffers, INT32_MAX)
-                        : storage_settings.file_cache_blocks;
-}
 
 std::atomic<uint32_t>& get_generation(const ForkId& fork) {
   return state->generations[fork.get_main_fork().compute_hash() % state->generations.size()];
@@ -69,33 +66,29 @@ std::optional<SlotTable::Match> find_page(const PageId& page) {
   return match && match->content.generation == get_generation(page.fork) ? match : std::nullopt;
 }
 
-bool has_disk_space() {
-  static uint32_t call_count = 0;
-  static bool has_space = false;
-  if (call_count++ % kSpaceCheckInterval == 0) has_space = measure_disk_space() == DiskSpace::kAmple;
-  return has_space;
+/// Returns this cache's share of the disk. It is a multiple of the free space, so the caches that want more
+/// converge to equal sizes without knowing each other, and always leave some space.
+int64_t measure_allowed_slot_count() {
+  return kFreeSpaceFactor * measure_spare_disk_bytes() / int64_t{kPageSize};
 }
 
-void start_worker() {
-  if (state->has_worker.exchange(true)) return;
-  BackgroundWorker worker = {.bgw_name = "baton file cache",
-                             .bgw_type = "baton file cache",
-                             .bgw_flags = BGWORKER_SHMEM_ACCESS | BGWORKER_BACKEND_DATABASE_CONNECTION,
-                             .bgw_start_time = BgWorkerStart_ConsistentState,
-                             .bgw_restart_time = 1,
-                             .bgw_library_name = "baton",
-                             .bgw_function_name = "baton_maintain_file_cache"};
-  state->has_worker = RegisterDynamicBackgroundWorker(&worker, nullptr);
+void schedule_writeback(uint32_t slot_index, uint32_t delay_seconds) {
+  std::atomic<uint32_t>& writeback_time = writeback_times[slot_index / kStripeSlotCount];
+  if (writeback_time == 0 || delay_seconds == 0) writeback_time = get_time_seconds() + delay_seconds;
+}
+
+std::optional<uint32_t> insert_page(const PageId& page) {
+  const auto slot_index = slots->begin_insertion(page, can_cache_grow());
+  if (slot_index && (*slot_index + 1) % kMinWorkerSlotCount == 0) start_cache_worker();
+  // Insertions are sequential, so the previous stripe is complete.
+  if (slot_index > 0 && *slot_index % kStripeSlotCount == 0) schedule_writeback(*slot_index - 1, 0);
+  return slot_index;
 }
 
 std::optional<uint32_t> admit_page(const PageId& page, bool is_from_ring) {
   if (is_automatic() && (is_from_ring || state->admission_count <= 0)) return std::nullopt;
   if (is_automatic()) --state->admission_count;
-  const auto slot_index = slots->begin_insertion(page, !is_automatic() || has_disk_space());
-  if (!slot_index) return std::nullopt;
-  state->last_inserted_slot = *slot_index;
-  if ((*slot_index + 1) % kMinWorkerSlotCount == 0) start_worker();
-  return slot_index;
+  return insert_page(page);
 }
 
 void store_page(const PageId& page, Page bytes, bool is_from_ring) {
@@ -106,6 +99,7 @@ void store_page(const PageId& page, Page bytes, bool is_from_ring) {
   const SlotTable::Content content{PageGetLSN(bytes), get_generation(page.fork),
                                    compute_page_checksum(bytes)};
   slots->finish_write(*slot_index, write_slot(*slot_index, bytes) ? std::optional(content) : std::nullopt);
+  schedule_writeback(*slot_index, kWritebackDelaySeconds);
 }
 
 /// Only the evicting process stores the page, and its pin delays a drop or truncation of the relation.
@@ -119,51 +113,98 @@ void handle_eviction(BufferDesc* buffer, bool is_from_ring) {
   LWLockRelease(content_lock);
 }
 
-void release_disk_space() {
-  const uint32_t used_count = slots->get_used_count();
-  if (!is_automatic() || used_count == 0 || measure_disk_space() != DiskSpace::kBelowHalfReserve) return;
-  const uint32_t new_count = used_count - std::min(used_count, kShrinkSlotCount);
-  slots->shrink_to(new_count);
-  state->last_inserted_slot = 0;
-  truncate_cache_files(new_count);
+/// PostgreSQL's shared memory becomes huge pages, which would allocate the index of an unused cache.
+void* map_index_memory(size_t size_bytes) {
+  void* memory =
+      mmap(nullptr, size_bytes, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
+  if (memory == MAP_FAILED) ereport(FATAL, errmsg("cannot map the index of baton.file_cache_size: %m"));
+  return memory;
 }
 
 }  // namespace
 
-/// Writes new slots to the disk in small requests. The kernel would write 30 s of them in one burst, and a
-/// keeper's journal on the same disk would wait behind it.
-extern "C" PGDLLEXPORT void baton_maintain_file_cache(Datum /*argument*/) {
-  pqsignal(SIGTERM, die);
-  BackgroundWorkerUnblockSignals();
-  // A process that pg_stat_activity does not list would prevent the tenant's suspension.
-  BackgroundWorkerInitializeConnection(nullptr, nullptr, 0);
-  for (uint32_t stripe_index = 0;;) {
-    release_disk_space();
-    if (stripe_index * kStripeSlotCount >= slots->get_used_count()) stripe_index = 0;
-    if (stripe_index == state->last_inserted_slot / kStripeSlotCount) {
-      sleep_in_worker(kMaintenanceInterval);
-      continue;
-    }
-    for (uint32_t file_index = 0; file_index < kCacheFileCount; ++file_index) {
-      write_back_stripe(stripe_index, file_index);
-      sleep_in_worker(kWritebackPause);
-    }
-    ++stripe_index;
+uint32_t get_cache_capacity() {
+  return is_automatic() ? std::min<int64_t>(kAutomaticSizeFactor * NBuffers, INT32_MAX)
+                        : storage_settings.file_cache_blocks;
+}
+
+bool can_cache_grow() {
+  const uint32_t used_count = slots->get_used_count();
+  if (used_count >= get_cache_capacity() || !is_automatic()) return used_count < get_cache_capacity();
+  if (state->space_check_count++ % kSpaceCheckInterval == 0)
+    state->has_disk_space = used_count < measure_allowed_slot_count();
+  return state->has_disk_space;
+}
+
+bool release_disk_space() {
+  const uint32_t used_count = slots->get_used_count();
+  // The margin keeps a cache at its share from growing and shrinking in turn.
+  if (!is_automatic() || used_count == 0 || used_count - used_count / 8 <= measure_allowed_slot_count())
+    return false;
+  state->has_disk_space = false;
+  const uint32_t new_count = used_count - std::clamp(used_count / 32, 1U, kMaxShrinkSlotCount);
+  slots->shrink_to(new_count);
+  truncate_cache_files(new_count);
+  return true;
+}
+
+std::optional<uint32_t> take_due_stripe() {
+  static uint32_t stripe_index = 0;
+  const uint32_t stripe_count = slots->get_used_count() / kStripeSlotCount + 1;
+  const uint32_t now_seconds = get_time_seconds();
+  for (uint32_t step = 0; step < stripe_count; ++step) {
+    stripe_index = (stripe_index + 1) % stripe_count;
+    const uint32_t writeback_time = writeback_times[stripe_index];
+    if (writeback_time == 0 || writeback_time > now_seconds) continue;
+    writeback_times[stripe_index] = 0;
+    return stripe_index;
   }
+  return std::nullopt;
+}
+
+bool store_fetched_page(const ForkId& fork, uint32_t block, char* bytes, Lsn not_modified_since) {
+  const PageId page{fork, block};
+  // A relation's LSN is raised before its generation, so the check below or a later read sees a truncation.
+  const SlotTable::Content content{PageGetLSN(bytes), get_generation(fork), compute_page_checksum(bytes)};
+  // Only empty pages are written without shared buffers.
+  if (PageIsNew(bytes) || find_page(page)) return false;
+  std::optional<uint32_t> slot_index = slots->begin_rewrite(page);
+  if (!slot_index && can_cache_grow()) slot_index = insert_page(page);
+  if (!slot_index) return false;
+  bool is_stored = false;
+  if (write_slot(*slot_index, bytes)) {
+    // The exclusive lock also excludes a replica's redo.
+    const auto publish_page = [&] {
+      is_stored = !slots->has_slot(page) &&
+                  storage.shared->last_written_lsns.get_page_lsn(fork, block) <= not_modified_since;
+      if (is_stored) slots->finish_write(*slot_index, content);
+    };
+    run_if_not_buffered(fork, block, publish_page, LW_EXCLUSIVE);
+  }
+  if (!is_stored) slots->cancel_write(*slot_index);
+  schedule_writeback(*slot_index, kWritebackDelaySeconds);
+  return is_stored;
 }
 
 void init_file_cache() {
-  if (get_slot_count() == 0) return;
+  if (get_cache_capacity() == 0) return;
   register_zeroed_memory("baton file cache", &state);
-  // PostgreSQL's shared memory becomes huge pages, which would allocate the table of an unused cache.
-  void* memory = mmap(nullptr, SlotTable::get_memory_bytes(get_slot_count()), PROT_READ | PROT_WRITE,
-                      MAP_SHARED | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
-  if (memory == MAP_FAILED) ereport(FATAL, errmsg("cannot map the index of baton.file_cache_size: %m"));
-  slots = new SlotTable(memory, get_slot_count());
+  slots = new SlotTable(map_index_memory(SlotTable::get_memory_bytes(get_cache_capacity())),
+                        get_cache_capacity());
+  writeback_times = static_cast<std::atomic<uint32_t>*>(
+      map_index_memory((get_cache_capacity() / kStripeSlotCount + 1) * sizeof(*writeback_times)));
   buffer_eviction_hook = handle_eviction;
+  init_cache_worker();
+  init_cache_fill();
 }
 
 bool is_page_cached(const ForkId& fork, uint32_t block) { return find_page({fork, block}).has_value(); }
+
+bool prefetch_cached_page(const ForkId& fork, uint32_t block) {
+  const std::optional<SlotTable::Match> match = find_page({fork, block});
+  if (match) prefetch_slot(match->slot_index);
+  return match.has_value();
+}
 
 bool read_cached_page(const ForkId& fork, uint32_t block, void* page) {
   const std::optional<SlotTable::Match> match = find_page({fork, block});

@@ -5,6 +5,7 @@
 #include <deque>
 #include <span>
 
+#include "compute/storage/cache_fill.h"
 #include "compute/storage/file_cache.h"
 #include "compute/storage/remote_calls.h"
 #include "compute/storage/replica_redo.h"
@@ -116,7 +117,7 @@ class RequestBatcher {
   void add_block(BlockNumber block) {
     const ForkId& fork = request_.fork;
     if (block <= request_.max_block && std::ranges::count(request_.get_blocks(), block) > 0) return;
-    if (is_prefetch_ && is_page_cached(fork, block)) return;
+    if (is_prefetch_ && prefetch_cached_page(fork, block)) return;
     Lsn last_written_lsn = storage.shared->last_written_lsns.get_page_lsn(fork, block);
     if (const auto slot = get_queue().find_slot(fork, block); slot.request) {
       // Not request_lsn: the page may have been dirty in shared buffers when a lagging server answered.
@@ -158,6 +159,7 @@ class RequestBatcher {
     } else {
       ++storage.shared->counters.round_trips;
       record_random_read();
+      if (request_.fork.fork == MAIN_FORKNUM) record_cache_miss(request_.fork, request_.min_block);
     }
     request_ = {.fork = request_.fork};
   }
@@ -206,6 +208,32 @@ class DeferredPrefetches {
 
 DeferredPrefetches deferred_prefetches;
 
+/// The pages that this transaction's readers have prefetched themselves and not yet read. It may forget some.
+class AnnouncedPages {
+ public:
+  void add_page(const ForkId& fork, BlockNumber block) { get_entry(fork, block) = compute_hash(fork, block); }
+  bool has_page(const ForkId& fork, BlockNumber block) {
+    return get_entry(fork, block) == compute_hash(fork, block);
+  }
+  bool take_page(const ForkId& fork, BlockNumber block) {
+    return has_page(fork, block) && std::exchange(get_entry(fork, block), 0) != 0;
+  }
+  void clear() { ++generation_; }
+
+ private:
+  [[nodiscard]] uint32_t compute_hash(const ForkId& fork, BlockNumber block) const {
+    return fork.compute_hash(generation_) + block;
+  }
+  uint32_t& get_entry(const ForkId& fork, BlockNumber block) {
+    return hashes_[compute_hash(fork, block) % hashes_.size()];
+  }
+
+  std::array<uint32_t, 4096> hashes_ = {};
+  uint32_t generation_ = 0;
+};
+
+AnnouncedPages announced_pages;
+
 /// Returns the aligned group around `block` until the compute has used its budget for a cold start. An
 /// index's metapage, root and first leaves then take one round trip.
 BlockRange plan_cold_read(BlockNumber block) {
@@ -214,10 +242,11 @@ BlockRange plan_cold_read(BlockNumber block) {
   return {block - block % group_blocks, group_blocks};
 }
 
-void read_ahead(const ForkId& fork, BlockRange read) {
-  BlockRange range = readahead_planner.plan_readahead(fork, read, storage_settings.readahead_blocks);
+void read_ahead(const ForkId& fork, BlockRange read, bool is_remote) {
+  BlockRange range = readahead_planner.plan_readahead(fork, read, storage_settings.readahead_blocks,
+                                                      announced_pages.take_page(fork, read.first));
   const bool is_scan = range.count > 0;
-  if (!is_scan) range = plan_cold_read(read.first);
+  if (!is_scan && is_remote) range = plan_cold_read(read.first);
   if (range.count == 0) return;
   const auto size = storage.size_cache->find_size(fork);
   const uint32_t end = std::min(range.first + range.count, size ? size->block_count : InvalidBlockNumber);
@@ -258,20 +287,22 @@ void receive_page(const ForkId& fork, BlockNumber block, void* buffer) {
 void read_page_batch(const ForkId& fork, BlockRange blocks, void* const* buffers) {
   std::array<bool, kMaxRequestBlocks> is_remote = {};
   const bool skips_readahead = std::exchange(skips_next_readahead, false);
+  bool are_all_spilled = true;
   deferred_prefetches.send_if_due(fork, blocks);
   RequestBatcher batcher(fork, false);
   for (uint32_t index = 0; index < blocks.count; ++index) {
     const BlockNumber block = blocks.first + index;
-    is_remote[index] =
-        !read_spilled_page(fork, block, buffers[index]) && !read_cached_page(fork, block, buffers[index]);
+    if (read_spilled_page(fork, block, buffers[index])) continue;
+    are_all_spilled = false;
+    is_remote[index] = !read_cached_page(fork, block, buffers[index]);
     if (is_remote[index]) batcher.add_block(block);
   }
   batcher.send_request();
 
   const auto remote_count = std::ranges::count(is_remote, true);
   last_read = {fork, blocks.first, remote_count > 0};
+  if (!skips_readahead && !are_all_spilled) read_ahead(fork, blocks, remote_count > 0);
   if (remote_count == 0) return;
-  if (!skips_readahead) read_ahead(fork, blocks);
   for (uint32_t index = 0; index < blocks.count; ++index) {
     if (is_remote[index]) receive_page(fork, blocks.first + index, buffers[index]);
   }
@@ -293,16 +324,23 @@ const LastRead& get_last_read() { return last_read; }
 
 void prefetch_pages(const ForkId& fork, BlockRange blocks) {
   if (blocks.count > MAX_IO_COMBINE_LIMIT) return announce_scan(fork, blocks);
-  for (uint32_t index = 0; index < blocks.count; ++index)
+  for (uint32_t index = 0; index < blocks.count; ++index) {
     deferred_prefetches.add_block(fork, blocks.first + index);
+    announced_pages.add_page(fork, blocks.first + index);
+  }
   deferred_prefetches.send_if_due(fork, {});
 }
 
 void prefetch_listed_pages(const ForkId& fork, std::span<const uint32_t> blocks) {
   RequestBatcher batcher(fork, true);
-  for (const uint32_t block : blocks) batcher.add_unless_buffered(block);
+  for (const uint32_t block : blocks) {
+    batcher.add_unless_buffered(block);
+    announced_pages.add_page(fork, block);
+  }
   batcher.send_request();
 }
+
+bool is_page_announced(const ForkId& fork, uint32_t block) { return announced_pages.has_page(fork, block); }
 
 void prefetch_compressed_pages(const ForkId& fork, BlockRange blocks) {
   RequestBatcher batcher(fork, true, true);
@@ -325,6 +363,7 @@ bool wait_for_prefetched_page(const ForkId& fork, uint32_t block, TimePoint dead
 void announce_scan(const ForkId& fork, BlockRange blocks) { readahead_planner.announce_scan(fork, blocks); }
 
 void discard_prefetched_pages() {
+  announced_pages.clear();
   deferred_prefetches.clear();
   get_queue().clear();
 }

@@ -36,7 +36,9 @@ void prefetch_pages(const ForkId& fork, BlockRange blocks);
 
 /// Like prefetch_pages, but sends the requests at once and skips the pages in shared buffers.
 void prefetch_listed_pages(const ForkId& fork, std::span<const uint32_t> blocks);
-/// The same for pages that compress well.
+/// Returns whether this transaction has recently prefetched the page, and not read it since.
+bool is_page_announced(const ForkId& fork, uint32_t block);
+/// Like prefetch_listed_pages, for pages that compress well.
 void prefetch_compressed_pages(const ForkId& fork, BlockRange blocks);
 
 /// Returns whether this process's prefetch of `block` has arrived by `deadline`. A failed prefetch raises no

@@ -26,7 +26,7 @@ struct RoutePreferences {
     std::atomic<int64_t> next_probe_time_ms;
   };
   /// Indexed by shard index modulo the size.
-  std::array<Shard, 64> shards;
+  std::array<Shard, 256> shards;
   std::atomic<uint64_t> failover_count;
 };
 

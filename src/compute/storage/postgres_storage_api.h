@@ -58,16 +58,20 @@ inline void register_locks(const char* name, LWLockPadded** locks, size_t lock_c
 
 /// Calls `action` if the page is not in shared buffers, while no process can add it. Returns whether it did.
 template <class Action>
-bool run_if_not_buffered(const ForkId& fork, BlockNumber block, Action action) {
+bool run_if_not_buffered(const ForkId& fork, BlockNumber block, Action action, LWLockMode mode = LW_SHARED) {
   const RelFileLocator locator = get_locator(fork);
   BufferTag tag;
   InitBufferTag(&tag, &locator, static_cast<ForkNumber>(fork.fork), block);
   const uint32 hash = BufTableHashCode(&tag);
-  LWLockAcquire(BufMappingPartitionLock(hash), LW_SHARED);
+  LWLockAcquire(BufMappingPartitionLock(hash), mode);
   const bool is_absent = BufTableLookup(&tag, hash) < 0;
   if (is_absent) action();
   LWLockRelease(BufMappingPartitionLock(hash));
   return is_absent;
+}
+
+inline bool is_page_buffered(const ForkId& fork, BlockNumber block) {
+  return !run_if_not_buffered(fork, block, [] {});
 }
 
 }  // namespace baton::compute

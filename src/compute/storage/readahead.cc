@@ -12,10 +12,14 @@ constexpr uint64_t kMaxRefillBlocks = 32;
 
 }  // namespace
 
-BlockRange ReadaheadPlanner::plan_readahead(const ForkId& fork, BlockRange read, uint32_t max_distance) {
+BlockRange ReadaheadPlanner::plan_readahead(const ForkId& fork, BlockRange read, uint32_t max_distance,
+                                            bool is_prefetched) {
   auto* scan = std::ranges::find_if(scans_, [&](const Scan& candidate) {
+    const uint64_t max_block = is_prefetched
+                                   ? candidate.next_block + 1
+                                   : std::max(candidate.next_block + kMaxGapBlocks, candidate.requested_end);
     return candidate.fork == fork && read.first >= candidate.next_block && read.first < candidate.end_block &&
-           read.first <= std::max(candidate.next_block + kMaxGapBlocks, candidate.requested_end);
+           read.first <= max_block;
   });
   const bool is_continuation = scan != scans_.end();
   if (!is_continuation) {

@@ -20,7 +20,9 @@ class ReadaheadPlanner {
  public:
   /// Records a read and returns the blocks to request ahead of it, often none. The distance grows with the
   /// length of the scan, up to `max_distance` blocks.
-  BlockRange plan_readahead(const ForkId& fork, BlockRange read, uint32_t max_distance);
+  /// If the reader has prefetched `read` itself, a gap ends the scan: it probably samples the fork.
+  BlockRange plan_readahead(const ForkId& fork, BlockRange read, uint32_t max_distance,
+                            bool is_prefetched = false);
   /// Starts a scan that will read exactly `blocks`: it needs no detection, and its readahead ends with them.
   void announce_scan(const ForkId& fork, BlockRange blocks);
 

@@ -26,6 +26,7 @@ struct StorageCounters {
   std::atomic<uint64_t> pages_read;
   std::atomic<uint64_t> pages_prefetched;
   std::atomic<uint64_t> file_cache_hits;
+  std::atomic<uint64_t> pages_filled;
   std::atomic<uint64_t> sizes_fetched;
   std::atomic<uint64_t> round_trips;
   std::atomic<uint64_t> pages_spilled;

@@ -150,11 +150,21 @@ std::optional<uint32_t> SlotTable::begin_rewrite(const PageId& page) {
 bool SlotTable::try_evict_page(uint32_t slot_index, uint32_t state) {
   Slot& slot = slots_[slot_index];
   if ((state & kLockedFlag) != 0 || !slot.try_lock(state)) return false;
+  clear_locked_slot(slot_index);
+  return true;
+}
+
+void SlotTable::clear_locked_slot(uint32_t slot_index) {
+  Slot& slot = slots_[slot_index];
   const uint64_t hash = compute_hash(slot.load_page());
   get_bucket(hash).replace_entry(make_entry(hash, slot_index), 0);
   slot.store_page({});
   slot.state &= ~kReferencedFlag;
-  return true;
+}
+
+void SlotTable::cancel_write(uint32_t slot_index) {
+  clear_locked_slot(slot_index);
+  finish_write(slot_index, std::nullopt);
 }
 
 std::optional<uint32_t> SlotTable::lock_unused_slot() {

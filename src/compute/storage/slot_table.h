@@ -21,7 +21,7 @@ struct PageId {
 /// chance for pages that were used again, so their writes are nearly sequential.
 ///
 /// The caller guarantees that at most one process writes a given page at a time, and that a page's content
-/// does not change during that write. Different pages need no coordination.
+/// does not change during that write. Different pages, and writes that are canceled, need no coordination.
 class SlotTable {
  public:
   /// What the writer knew about the bytes in a slot.
@@ -52,6 +52,10 @@ class SlotTable {
   std::optional<uint32_t> begin_rewrite(const PageId& page);
   /// Locks another page's slot or, if `may_grow`, an unused one, for a page that has none.
   std::optional<uint32_t> begin_insertion(const PageId& page, bool may_grow);
+  /// Unlocks the slot, and leaves it without a page.
+  void cancel_write(uint32_t slot_index);
+  /// Returns whether `page` has an unlocked slot, valid or not.
+  [[nodiscard]] bool has_slot(const PageId& page) const { return find_slot(page).has_value(); }
   /// Unlocks the slot. Without `content` the write has failed.
   void finish_write(uint32_t slot_index, std::optional<Content> content);
 
@@ -68,6 +72,7 @@ class SlotTable {
 
   [[nodiscard]] std::optional<Match> find_slot(const PageId& page) const;
   [[nodiscard]] Bucket& get_bucket(uint64_t hash) const;
+  void clear_locked_slot(uint32_t slot_index);
   bool try_evict_page(uint32_t slot_index, uint32_t state);
   std::optional<uint32_t> lock_unused_slot();
   std::optional<uint32_t> lock_victim();

@@ -3,10 +3,10 @@
 #include <climits>
 #include <utility>
 
+#include "compute/prefetch/prefetch.h"
 #include "compute/spec.h"
 #include "compute/storage/catalog_preload.h"
 #include "compute/storage/file_cache.h"
-#include "compute/storage/index_prefetch.h"
 #include "compute/storage/omitted_files.h"
 #include "compute/storage/page_reader.h"
 #include "compute/storage/partition_prefetch.h"
@@ -76,7 +76,7 @@ void init_storage() {
   init_omitted_files();
   init_slru_segments();
   init_catalog_preload();
-  init_index_prefetch();
+  init_prefetch();
   init_partition_prefetch();
   RegisterXactCallback(handle_transaction_event, nullptr);
   install_storage_manager();
@@ -95,6 +95,7 @@ Datum baton_get_storage_statistics(PG_FUNCTION_ARGS) {
       {"pages_read", counters.pages_read},
       {"pages_prefetched", counters.pages_prefetched},
       {"file_cache_hits", counters.file_cache_hits},
+      {"pages_filled", counters.pages_filled},
       {"sizes_fetched", counters.sizes_fetched},
       {"round_trips", counters.round_trips},
       {"pages_spilled", counters.pages_spilled},

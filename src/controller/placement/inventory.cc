@@ -159,11 +159,16 @@ Inventory::Demand Inventory::make_demand(const proto::TenantRecord& tenant, cons
 
 const NodeUsage* Inventory::select_node(const Demand& demand) const {
   std::vector<const NodeUsage*> candidates;
-  std::pair best_class(true, SIZE_MAX);
+  std::vector<std::string> peer_zones;
+  peer_zones.reserve(demand.peers.size());
+  for (const std::string& node_id : demand.peers) peer_zones.push_back(get_node(node_id).node.zone());
+  std::tuple best_class(true, SIZE_MAX, true);
   for (const auto& [id, usage] : nodes_) {
     if (usage.role != demand.role || usage.is_draining || std::ranges::count(demand.excluded, id) > 0)
       continue;
-    const std::pair node_class(!usage.health.is_live, count_in_zone(demand.peers, usage.node.zone()));
+    const std::tuple node_class(!usage.health.is_live,
+                                static_cast<size_t>(std::ranges::count(peer_zones, usage.node.zone())),
+                                usage.health.is_slow());
     if (node_class < best_class) candidates.clear();
     best_class = std::min(best_class, node_class);
     if (node_class == best_class) candidates.push_back(&usage);

@@ -88,6 +88,11 @@ class Inventory {
   /// Adds the assignments of `tenant` to the nodes' loads, or subtracts them with `sign` -1.
   void count_assignments(const proto::TenantRecord& tenant, int sign = 1);
 
+  void update_health(absl::FunctionRef<NodeHealth(const std::string&)> get_health) {
+    for (auto& [node_id, usage] : nodes_) usage.health = get_health(node_id);
+  }
+
+  [[nodiscard]] const auto& get_nodes() const { return nodes_; }
   /// An unregistered node is reported as draining and permanently down.
   [[nodiscard]] const NodeUsage& get_node(const std::string& node_id) const;
   /// Returns the number of nodes of `role` that are not draining.
@@ -105,9 +110,9 @@ class Inventory {
   /// Describes an addition to `peers`. Nodes that are `excluded` but not `peers` are leaving the tenant.
   [[nodiscard]] Demand make_demand(const proto::TenantRecord& tenant, const std::string& role, NodeIds peers,
                                    NodeIds excluded) const;
-  /// Returns the best node, or null: neither draining nor excluded, then by preference live and in the zone
-  /// with the fewest peers. Of those that are not overloaded beside the least utilized one, the greatest
-  /// affinity wins.
+  /// Returns the best node, or null: neither draining nor excluded, then by preference live, in the zone
+  /// with the fewest peers, and not slow. Of those that are not overloaded beside the least utilized one, the
+  /// greatest affinity wins.
   [[nodiscard]] const NodeUsage* select_node(const Demand& demand) const;
   /// Whether `source`, with `added_load`, should leave the assignment to `target`. A node with a greater
   /// affinity to the tenant's other hosts tolerates more load.

@@ -1,10 +1,13 @@
 #include "controller/placement/node_monitor.h"
 
+#include "protocol/fleet.pb.h"
+
 namespace baton::controller {
 namespace {
 
 constexpr Duration kProbeInterval = 250ms;
 constexpr Duration kProbeTimeout = 2s;
+constexpr int kProbesPerDiskProbe = 8;
 
 }  // namespace
 
@@ -40,13 +43,28 @@ Task<> NodeMonitor::recheck_down_nodes() {
 }
 
 Task<> NodeMonitor::probe_periodically(std::string node_id) {
-  while (node_.catalog->find_node(node_id)) {
+  for (uint64_t probe_count = 1; node_.catalog->find_node(node_id); ++probe_count) {
+    if (probe_count % kProbesPerDiskProbe == 0) spawn(node_.executor, probe_disk(node_id));
     // The interval includes the probe, so a silent node always has one outstanding.
     const TimePoint next_time = Clock::now() + kProbeInterval;
     co_await probe_node(node_id);
     co_await sleep_for(next_time - Clock::now());
   }
   observations_.erase(node_id);
+}
+
+Task<> NodeMonitor::probe_disk(std::string node_id) {
+  const catalog::NodePtr record = node_.catalog->find_node(node_id);
+  if (!record || (record->role() != "keeper" && record->role() != "pageserver" && record->role() != "agent"))
+    co_return;
+  const auto disk = co_await node_.client->call<proto::DiskHealth>(
+      record->node().address(), proto::GetDiskHealthRequest(), kProbeTimeout);
+  const auto entry = observations_.find(node_id);
+  if (entry == observations_.end() || !disk.ok()) co_return;
+  NodeHealth& health = entry->second.health;
+  const bool is_slow = !disk->slow_reason().empty();
+  if (is_slow && !health.is_slow()) spdlog::warn("{} is slow: {}", node_id, disk->slow_reason());
+  health.slow_duration = is_slow ? health.slow_duration + kProbesPerDiskProbe * kProbeInterval : 0s;
 }
 
 Task<> NodeMonitor::probe_node(std::string node_id) {

@@ -13,8 +13,13 @@ struct NodeHealth {
   bool is_live = true;
   /// How long this controller has observed the current value of `is_live`.
   Duration duration{};
+  /// How long the node has reported a slow disk; 0 if it does not.
+  Duration slow_duration{};
 
   [[nodiscard]] bool is_down_for(Duration timeout) const { return !is_live && duration >= timeout; }
+  [[nodiscard]] bool is_slow() const { return slow_duration > 0s; }
+  [[nodiscard]] bool is_slow_for(Duration timeout) const { return is_live && slow_duration > timeout; }
+  [[nodiscard]] bool is_healthy() const { return is_live && !is_slow(); }
 };
 
 /// Probes every registered node over RPC, so liveness causes no etcd traffic. It belongs to the main
@@ -42,6 +47,7 @@ class NodeMonitor {
 
   Task<> probe_periodically(std::string node_id);
   Task<> probe_node(std::string node_id);
+  Task<> probe_disk(std::string node_id);
 
   node::Node& node_;
   absl::flat_hash_map<std::string, Observation> observations_;

@@ -9,7 +9,7 @@ inline constexpr size_t kKeeperCount = 3;
 inline constexpr size_t kPageServerCount = 2;
 inline constexpr size_t kCandidateAgentCount = 3;
 
-inline constexpr uint32_t kMaxShardCount = 64;
+inline constexpr uint32_t kMaxShardCount = 256;
 
 /// Selects the keepers, page servers and candidate agents of a new tenant, and counts them in
 /// `inventory`. Nodes that are down are used only where too few are live.

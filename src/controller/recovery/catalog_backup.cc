@@ -6,10 +6,16 @@ namespace baton::controller {
 namespace {
 
 constexpr Duration kBackupInterval = 1s;
+/// A backup reads the whole catalog, so the next one waits this many times as long as it took.
+constexpr int kBackupDelayFactor = 8;
+constexpr Duration kMaxBackupDelay = 5s;
 
 Status write_backup(const node::Node& node) {
   // The comparisons require that etcd is read after the backup.
   const StatusOr<CatalogBackup> stored = read_backup(node);
+  ASSIGN_OR_RETURN(const proto::CatalogIdentity identity, read_catalog_identity(*node.etcd));
+  if (identity.lacks_backup())
+    return absl::UnavailableError("the restored catalog has not been completed from the previous backup yet");
   ASSIGN_OR_RETURN(const proto::CatalogSnapshot snapshot, catalog::read_catalog_with_deletions(*node.etcd));
   if (absl::IsNotFound(stored.status())) return store_backup(node, snapshot, std::nullopt);
   RETURN_IF_ERROR(stored.status());
@@ -24,6 +30,12 @@ Status write_backup(const node::Node& node) {
 }
 
 }  // namespace
+
+StatusOr<proto::CatalogIdentity> read_catalog_identity(catalog::EtcdClient& etcd) {
+  ASSIGN_OR_RETURN(const auto stored,
+                   catalog::read_record<proto::CatalogIdentity>(etcd, catalog::kIdentityKey));
+  return stored.record.value_or(proto::CatalogIdentity());
+}
 
 Task<StatusOr<CatalogBackup>> read_catalog_backup(Cluster* cluster) {
   return run_blocking(cluster->node.blocking_executor, [cluster] { return read_backup(cluster->node); });
@@ -56,12 +68,16 @@ Task<> back_up_catalog(Cluster* cluster, const LeaderElection* election) {
     const proto::CatalogSnapshot header = node.catalog->get_header();
     if (!election->is_leader() || header.catalog_id() == 0 || catalog::get_version(header) == saved_version)
       continue;
+    const TimePoint start_time = Clock::now();
     const Status status = co_await run_blocking(node.blocking_executor, [&] { return write_backup(node); });
     if (absl::IsAborted(status)) continue;
     if (status.ok()) saved_version = catalog::get_version(header);
     if (!std::exchange(has_failed, !status.ok()) && !status.ok())
       spdlog::warn("cannot back up the catalog: {}", status);
     gauge.Set(status.ok() ? 1 : 0);
+    if (status.ok())
+      co_await sleep_for(std::min(kBackupDelayFactor * (Clock::now() - start_time), kMaxBackupDelay) -
+                         kBackupInterval);
   }
 }
 

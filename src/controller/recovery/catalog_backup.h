@@ -19,4 +19,7 @@ Task<StatusOr<proto::Empty>> back_up_catalog_now(Cluster* cluster, proto::BackUp
 /// that descends from it. Runs until the process exits.
 Task<> back_up_catalog(Cluster* cluster, const LeaderElection* election);
 
+/// Returns an identity with id 0 if etcd has none. Blocks.
+StatusOr<proto::CatalogIdentity> read_catalog_identity(catalog::EtcdClient& etcd);
+
 }  // namespace baton::controller

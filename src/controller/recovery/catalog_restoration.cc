@@ -3,6 +3,7 @@
 #include "catalog/lineage.h"
 #include "consensus/election.h"
 #include "consensus/membership.h"
+#include "controller/operation/executor.h"
 #include "controller/placement/placement.h"
 #include "controller/recovery/catalog_backup.h"
 #include "controller/tenant/deletion_records.h"
@@ -42,6 +43,10 @@ class Restoration {
                         }));
     CO_ASSIGN_OR_RETURN(const proto::CatalogSnapshot stored, catalog::decode_catalog(range));
     if (stored.catalog_id() != 0) {
+      CO_ASSIGN_OR_RETURN(const proto::CatalogIdentity identity,
+                          co_await cluster_.call_etcd(read_catalog_identity));
+      if (identity.lacks_backup() || identity.lacks_keepers())
+        co_return co_await add_skipped_records(identity, skips_unreachable_keepers);
       co_return make_error(StatusCode::kFailedPrecondition,
                            "etcd holds a catalog with {} tenants; a restoration needs an empty etcd",
                            stored.tenants_size());
@@ -56,6 +61,8 @@ class Restoration {
     CO_RETURN_IF_ERROR(co_await correct_successors());
     for (TenantRecord& tenant : *copy_.mutable_tenants()) co_await correct_tenant(&tenant);
     co_await select_deletions();
+    // The backup may have the records of these logs.
+    if (lacks_backup_ && cluster_.node.object_store) logs_.clear();
     for (const auto& [timeline, log] : logs_)
       CO_RETURN_IF_ERROR(co_await adopt_log(TimelineId(timeline), log));
     CO_RETURN_IF_ERROR(co_await remove_older_records(&range));
@@ -63,7 +70,93 @@ class Restoration {
     co_return result_;
   }
 
+  /// Completes a catalog that was restored without the backup or some keepers. Changes no existing record.
+  Task<StatusOr<proto::CatalogRestoration>> add_skipped_records(proto::CatalogIdentity identity,
+                                                                bool skips_unreachable_keepers) {
+    const StatusOr<CatalogBackup> backup = co_await read_catalog_backup(&cluster_);
+    if (!absl::IsNotFound(backup.status()))
+      CO_RETURN_IF_ERROR(add_context(backup.status(), "cannot read the catalog's backup"));
+    if (backup.ok() && backup->snapshot.catalog_id() == identity.id() && identity.lacks_backup())
+      backup_ = backup->snapshot;
+    CO_RETURN_IF_ERROR(co_await cluster_.refresh_catalog());
+    add_nodes(cluster_.node.catalog->get_snapshot());
+    // A record precedes its log, so in this order no log of a concurrent creation looks unknown.
+    CO_RETURN_IF_ERROR(co_await query_keepers(skips_unreachable_keepers));
+    CO_ASSIGN_OR_RETURN(const auto current,
+                        co_await cluster_.call_etcd(catalog::read_catalog_with_deletions));
+    CO_RETURN_IF_ERROR(co_await select_missing_records(current));
+    for (const auto& [timeline, log] : logs_)
+      CO_RETURN_IF_ERROR(co_await adopt_log(TimelineId(timeline), log));
+    for (TenantRecord& tenant : *copy_.mutable_tenants())
+      CO_RETURN_IF_ERROR(co_await create_tenant_key(tenant, identity));
+    for (const proto::Deletion& deletion : copy_.deletions()) {
+      CO_RETURN_IF_ERROR(
+          co_await create_key(catalog::get_deletion_key(deletion.tenant()), encode_stored_message(deletion)));
+    }
+    for (const proto::Tombstone& tombstone : backup_.tombstones())
+      CO_RETURN_IF_ERROR(co_await create_tombstone_key(tombstone));
+    const auto mark_complete = [&](std::optional<proto::CatalogIdentity>& stored) {
+      if (!stored || stored->restore_count() != identity.restore_count())
+        return absl::AbortedError("the catalog was replaced meanwhile");
+      stored->clear_lacks_backup();
+      stored->set_lacks_keepers(!skipped_keeper_ids_.empty());
+      return OkStatus();
+    };
+    CO_RETURN_IF_ERROR(co_await cluster_.call_etcd([&](catalog::EtcdClient& etcd) {
+      return catalog::modify_record<proto::CatalogIdentity>(etcd, catalog::kIdentityKey, mark_complete)
+          .status();
+    }));
+    result_.set_source("the sources that were skipped");
+    result_.set_tenant_count(std::ranges::count(copy_.tenants(), TenantRecord::ACTIVE, &TenantRecord::state));
+    co_return result_;
+  }
+
  private:
+  /// Gives copy_ the records of backup_ whose timelines `current` lacks, and removes all known logs from
+  /// logs_.
+  Task<Status> select_missing_records(proto::CatalogSnapshot current) {
+    std::set<uint64_t> known_timelines;
+    std::set<uint64_t> former_timelines;
+    for (const TenantRecord& tenant : current.tenants()) {
+      known_timelines.insert(
+          {tenant.timeline(), tenant.pending_successor().timeline(), tenant.abandoned_record().timeline()});
+      former_timelines.insert(tenant.former_timelines().begin(), tenant.former_timelines().end());
+    }
+    for (const auto& deletion : current.deletions()) known_timelines.insert(deletion.tenant().timeline());
+    for (const auto& tombstone : current.tombstones()) known_timelines.insert(tombstone.timeline());
+    for (const proto::Deletion& deletion : backup_.deletions()) {
+      if (known_timelines.insert(deletion.tenant().timeline()).second) *copy_.add_deletions() = deletion;
+    }
+    for (TenantRecord tenant : backup_.tenants()) {
+      if (!known_timelines.insert(tenant.timeline()).second) continue;
+      CO_ASSIGN_OR_RETURN(const uint32_t shard_count,
+                          co_await find_shard_count(TimelineId(tenant.timeline())));
+      if (shard_count == 0 && !logs_.contains(tenant.timeline())) continue;
+      tenant.clear_pending_successor();
+      if (!known_timelines.insert(tenant.abandoned_record().timeline()).second)
+        tenant.clear_abandoned_record();
+      co_await correct_tenant(&tenant);
+      if (former_timelines.contains(tenant.timeline()) || tenant.state() == TenantRecord::DELETING) {
+        if (former_timelines.contains(tenant.timeline())) {
+          tenant.set_state(TenantRecord::ACTIVE);
+          tenant.mutable_history_end()->set_time_us(get_unix_time_us());
+        }
+        if (tenant.has_abandoned_record()) *copy_.add_deletions() = make_deletion(tenant.abandoned_record());
+        *copy_.add_deletions() = make_deletion(tenant);
+        continue;
+      }
+      for (const TenantRecord& other : current.tenants()) {
+        if (other.name() != tenant.name()) continue;
+        tenant.set_name(fmt::format("restored-{}", TimelineId(tenant.timeline())));
+        if (catalog::get_tenant_id(other) == catalog::get_tenant_id(tenant)) tenant.set_id(tenant.timeline());
+      }
+      report_correction(tenant, "only the backup has it");
+      *copy_.add_tenants() = std::move(tenant);
+    }
+    for (const uint64_t timeline : known_timelines) logs_.erase(timeline);
+    co_return OkStatus();
+  }
+
   /// Earlier records take precedence.
   void add_nodes(const proto::CatalogSnapshot& snapshot) {
     for (const proto::NodeRecord& record : snapshot.nodes()) nodes_.try_emplace(record.node().id(), record);
@@ -72,11 +165,12 @@ class Restoration {
   Task<Status> find_newest_copy(bool may_skip_backup) {
     const StatusOr<CatalogBackup> backup = co_await read_catalog_backup(&cluster_);
     const bool is_backup_absent = cluster_.node.object_store && absl::IsNotFound(backup.status());
-    if (!backup.ok() && !is_backup_absent && !may_skip_backup) {
+    lacks_backup_ = !backup.ok() && !is_backup_absent;
+    if (lacks_backup_ && !may_skip_backup) {
       co_return make_error(
           backup.status().code(),
           "cannot read the catalog's backup ({}); repeat the command once it can be read, or pass "
-          "--skip-unreachable to give up the deleted and replaced histories, which only it lists",
+          "--skip-unreachable to continue without the tenants and histories that only it lists",
           backup.status().message());
     }
     std::vector<std::string> addresses;
@@ -337,6 +431,12 @@ class Restoration {
   /// They stem from an older copy of etcd's data or from an interrupted restoration.
   Task<Status> remove_older_records(const catalog::KeyRange* range) {
     return cluster_.call_etcd([this, range](catalog::EtcdClient& etcd) -> Status {
+      ASSIGN_OR_RETURN(const catalog::KeyRange operations, etcd.get_prefix(kRunningOperationPrefix));
+      for (const catalog::KeyValue& entry : operations.entries) {
+        proto::Operation operation;
+        RETURN_IF_ERROR(decode_stored_message(entry.value, operation));
+        RETURN_IF_ERROR(etcd.commit_writes({{.key = entry.key}, {.key = get_operation_key(operation.id())}}));
+      }
       for (const catalog::KeyValue& entry : range->entries) {
         if (older_node_keys_.contains(entry.key)) {
           // A node that has registered since keeps its record.
@@ -357,6 +457,17 @@ class Restoration {
     co_return absl::IsAborted(status) ? OkStatus() : status;
   }
 
+  Task<Status> create_tenant_key(TenantRecord& tenant, const proto::CatalogIdentity& identity) {
+    for (proto::ShardPlacement& shard : *tenant.mutable_shards())
+      shard.set_owner_epoch(uint64_t{identity.restore_count()} << kOwnerEpochShift);
+    return create_key(catalog::get_tenant_key(tenant.name()), encode_stored_message(tenant));
+  }
+
+  Task<Status> create_tombstone_key(const proto::Tombstone& tombstone) {
+    return create_key(catalog::get_tombstone_key(TimelineId(tombstone.timeline())),
+                      encode_stored_message(tombstone));
+  }
+
   Task<Status> restore_node(proto::NodeRecord record) {
     co_return co_await cluster_.call_etcd([&](catalog::EtcdClient& etcd) {
       const auto merge_record = [&](std::optional<proto::NodeRecord>& current) {
@@ -374,13 +485,13 @@ class Restoration {
     proto::CatalogIdentity identity;
     identity.set_id(copy_.catalog_id());
     identity.set_restore_count(copy_.restore_count() + 1);
+    identity.set_lacks_backup(lacks_backup_);
+    identity.set_lacks_keepers(!skipped_keeper_ids_.empty());
     std::vector<Task<Status>> writes;
     writes.reserve(nodes_.size() + copy_.tenants_size());
     for (const auto& [id, record] : nodes_) writes.push_back(restore_node(record));
     for (TenantRecord& tenant : *copy_.mutable_tenants()) {
-      for (proto::ShardPlacement& shard : *tenant.mutable_shards())
-        shard.set_owner_epoch(uint64_t{identity.restore_count()} << kOwnerEpochShift);
-      writes.push_back(create_key(catalog::get_tenant_key(tenant.name()), encode_stored_message(tenant)));
+      writes.push_back(create_tenant_key(tenant, identity));
       // A controller may have stored this deletion while it worked on an older copy of etcd's data.
       if (tenant.state() == TenantRecord::ACTIVE) {
         writes.push_back(cluster_.call_etcd(
@@ -394,10 +505,8 @@ class Restoration {
             .status();
       }));
     }
-    for (const proto::Tombstone& tombstone : backup_.tombstones()) {
-      writes.push_back(create_key(catalog::get_tombstone_key(TimelineId(tombstone.timeline())),
-                                  encode_stored_message(tombstone)));
-    }
+    for (const proto::Tombstone& tombstone : backup_.tombstones())
+      writes.push_back(create_tombstone_key(tombstone));
     for (const Status& status : co_await await_all(std::move(writes))) CO_RETURN_IF_ERROR(status);
     CO_RETURN_IF_ERROR(co_await create_key(catalog::kIdentityKey, encode_stored_message(identity)));
     result_.set_node_count(nodes_.size());
@@ -411,6 +520,7 @@ class Restoration {
   proto::CatalogSnapshot copy_;
   /// It may be older than copy_, but no node caches the deletions.
   proto::CatalogSnapshot backup_;
+  bool lacks_backup_ = false;
   std::map<std::string, proto::NodeRecord> nodes_;
   std::set<std::string> older_node_keys_;
   std::set<std::string> skipped_keeper_ids_;
@@ -425,6 +535,24 @@ Task<StatusOr<proto::CatalogRestoration>> restore_catalog(Cluster* cluster,
                                                           proto::RestoreCatalogRequest request) {
   Restoration restoration(*cluster);
   co_return co_await restoration.run(request.skips_unreachable_keepers());
+}
+
+Task<> complete_restorations(Cluster* cluster, const LeaderElection* election) {
+  for (uint32_t completed_count = 0;; co_await sleep_for(1s)) {
+    if (!election->is_leader() || cluster->node.catalog->get_header().restore_count() == completed_count)
+      continue;
+    const StatusOr<proto::CatalogIdentity> identity = co_await cluster->call_etcd(read_catalog_identity);
+    if (!identity.ok()) continue;
+    if (identity->lacks_backup()) {
+      Restoration restoration(*cluster);
+      const auto result =
+          co_await restoration.add_skipped_records(*identity, /*skips_unreachable_keepers=*/true);
+      if (!result.ok()) continue;
+      spdlog::warn("completed the restored catalog from its backup: {}",
+                   fmt::join(result->corrections(), "; "));
+    }
+    completed_count = identity->restore_count();
+  }
 }
 
 }  // namespace baton::controller

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "controller/cluster.h"
+#include "controller/leader_election.h"
 #include "protocol/disaster_recovery.pb.h"
 
 namespace baton::controller {
@@ -9,5 +10,9 @@ namespace baton::controller {
 /// corrected by what the keepers know. The identity is written last, so an interrupted call can be repeated.
 Task<StatusOr<proto::CatalogRestoration>> restore_catalog(Cluster* cluster,
                                                           proto::RestoreCatalogRequest request);
+
+/// While this controller leads, adds the records of a backup that a restoration has skipped, once it can be
+/// read.
+Task<> complete_restorations(Cluster* cluster, const LeaderElection* election);
 
 }  // namespace baton::controller

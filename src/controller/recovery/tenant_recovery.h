@@ -1,19 +1,22 @@
 #pragma once
 
 #include "controller/cluster.h"
-#include "protocol/controller.pb.h"
-#include "protocol/disaster_recovery.pb.h"
+#include "controller/operation/state_machine.h"
 
+/// The effects of a restore and a recovery. Both continue a tenant on a new timeline: a restore from an
+/// earlier point, and a recovery, without a keeper quorum, from the end of the surviving WAL.
 namespace baton::controller {
 
-/// Branches a tenant without a keeper quorum at the end of its surviving WAL, gives the branch a new log,
-/// and replaces the record in one write. A failure before that write leaves the tenant as it was.
-Task<StatusOr<proto::TenantRecovery>> recover_tenant(Cluster* cluster, proto::RecoverTenantRequest request);
+/// Returns what a recovery would keep.
+Task<StatusOr<proto::TenantRecovery>> preview_recovery(Cluster* cluster, proto::RecoverTenantRequest request);
 
-/// Does the same from an earlier point, and retains the replaced timeline as it was just before that write.
-Task<StatusOr<proto::TenantRecovery>> restore_tenant(Cluster* cluster, proto::RestoreTenantRequest request);
-
-/// Returns whether no controller works on `tenant.pending_successor()` any longer.
-bool has_abandoned_successor(const Cluster& cluster, const proto::TenantRecord& tenant);
+/// Selects the point and places the new timeline.
+Task<Status> plan_replacement(Cluster* cluster, const Records* records, Observations* observations);
+Task<Status> create_successor_timeline(Cluster* cluster, const Records* records, Observations* observations);
+Task<Status> create_successor_log(Cluster* cluster, proto::TenantRecord successor);
+/// Fails if the replaced timeline could keep a writer, or if a recovery is no longer needed.
+Task<Status> check_replacement(Cluster* cluster, const Records* records, Observations* observations);
+Task<Status> read_replaced_verifiers(Cluster* cluster, const Records* records, Observations* observations);
+Task<Status> stop_replaced_writers(Cluster* cluster, const Records* records, Observations* observations);
 
 }  // namespace baton::controller

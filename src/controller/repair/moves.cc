@@ -3,11 +3,13 @@
 #include <algorithm>
 
 #include "controller/repair/keeper_change.h"
+#include "controller/tenant/outdated_log.h"
 #include "controller/tenant/tenant_flush.h"
 #include "log_client/log_reader.h"
 #include "protocol/agent.pb.h"
 #include "protocol/object_access.pb.h"
 #include "protocol/pageserver.pb.h"
+#include "protocol/shard_warming.pb.h"
 #include "runtime/metrics.h"
 
 namespace baton::controller {
@@ -15,9 +17,10 @@ namespace {
 
 constexpr Duration kRequestTimeout = 5s;
 constexpr Duration kCatchUpTimeout = 60s;
+constexpr Duration kMaxWarmingPollInterval = 250ms;
 constexpr uint64_t kMaxPageServerLagBytes = 16 * kMiB;
 
-/// The status request attaches the shard, so the page server is warm before computes are sent to it.
+/// The status request attaches the shard.
 Task<Status> check_caught_up(Cluster* cluster, Group group, std::string pageserver_id) {
   CO_ASSIGN_OR_RETURN(const auto states, co_await log_client::read_quorum_states(
                                              cluster->node.client.get(), TimelineId(group.tenant->timeline()),
@@ -36,6 +39,28 @@ Task<Status> check_caught_up(Cluster* cluster, Group group, std::string pageserv
                        Lsn(status.ingested_lsn()), commit_lsn);
 }
 
+/// Waits for as long as the page server downloads the shard's layers, because it discards them when the move
+/// is abandoned.
+Task<Status> wait_until_warm(Cluster* cluster, Group group, std::string pageserver_id) {
+  proto::WarmShardRequest request;
+  request.set_timeline(group.tenant->timeline());
+  request.mutable_shard()->set_index(group.shard_index);
+  request.mutable_shard()->set_count(group.tenant->shards_size());
+  for (Duration delay = 10ms;; delay = std::min(2 * delay, kMaxWarmingPollInterval)) {
+    CO_ASSIGN_OR_RETURN(const auto status, co_await cluster->call_node<proto::WarmingStatus>(
+                                               pageserver_id, request, kRequestTimeout));
+    if (status.is_warm()) co_return OkStatus();
+    if (status.is_object_storage_failing())
+      co_return make_error(StatusCode::kUnavailable, "{} cannot download the shard's layers", pageserver_id);
+    co_await sleep_for(delay);
+    const Group current{cluster->node.catalog->find_tenant(TimelineId(request.timeline())), group.kind,
+                        group.shard_index};
+    if (!current.tenant || current.tenant->shards_size() != group.tenant->shards_size() ||
+        current.get_node_ids() != group.get_node_ids())
+      co_return absl::AbortedError("the nodes have changed");
+  }
+}
+
 /// Waits for the new owner, and for the new follower if a live one leaves.
 Task<Status> wait_for_pageservers(Cluster* cluster, Group group, Move move) {
   if (move.is_optional && move.new_nodes.front() != move.old_nodes.front()) {
@@ -51,10 +76,11 @@ Task<Status> wait_for_pageservers(Cluster* cluster, Group group, Move move) {
     CO_RETURN_IF_ERROR(
         (co_await wait_for_rollback_repair(cluster, *group.tenant, group.shard_index)).status());
   }
-  const TimePoint deadline = Clock::now() + kCatchUpTimeout;
   for (const std::string& node_id : move.new_nodes) {
     const bool is_new_owner = node_id == move.new_nodes.front() && node_id != move.old_nodes.front();
     if (!is_new_owner && !(drops_live_node && std::ranges::count(move.old_nodes, node_id) == 0)) continue;
+    CO_RETURN_IF_ERROR(co_await wait_until_warm(cluster, group, node_id));
+    const TimePoint deadline = Clock::now() + kCatchUpTimeout;
     CO_RETURN_IF_ERROR(
         co_await retry_until(deadline, [&] { return check_caught_up(cluster, group, node_id); }));
   }
@@ -92,8 +118,17 @@ Task<Status> move_stateless_nodes(Cluster* cluster, Group group, Move move) {
     CO_RETURN_IF_ERROR(co_await wait_for_pageservers(cluster, group, move));
   if (group.kind == GroupKind::kAgents && move.is_optional && !move.is_swap)
     CO_RETURN_IF_ERROR(co_await check_no_swap(cluster, group, move));
+  // If the keepers were restored from a backup, only a leaving page server may have the later commits.
+  NodeIds awaited_ids = group.kind == GroupKind::kPageServers ? move.old_nodes : NodeIds();
+  std::erase_if(awaited_ids,
+                [&](const std::string& id) { return std::ranges::count(move.new_nodes, id) > 0; });
+  if (!awaited_ids.empty() && (co_await check_log_is_current(cluster, *group.tenant)).ok())
+    awaited_ids.clear();
   const auto result =
-      co_await cluster->modify_active_tenant(*group.tenant, std::bind_front(replace_nodes, group, move));
+      co_await cluster->modify_active_tenant(*group.tenant, [&](proto::TenantRecord& current) {
+        current.mutable_replaced_pageservers()->Add(awaited_ids.begin(), awaited_ids.end());
+        return replace_nodes(group, move, current);
+      });
   co_return result.status();
 }
 

@@ -104,6 +104,14 @@ Task<StatusOr<size_t>> count_remaining_tenants(Cluster* cluster, catalog::NodePt
   co_return list.computes_size();
 }
 
+/// The monitor notices a node that was just stopped only at its next probe.
+Task<bool> is_storage_node_down(Cluster* cluster, catalog::NodePtr record) {
+  if (record->role() != kKeeper && record->role() != kPageServer) co_return false;
+  const auto status =
+      co_await cluster->call_node<proto::NodeStatus>(record->node().id(), proto::GetNodeStatusRequest(), 5s);
+  co_return !status.ok() || status->id() != record->node().id() || !status->health_error().empty();
+}
+
 Task<Status> modify_node(Cluster* cluster, std::string node_id,
                          std::function<void(std::optional<proto::NodeRecord>&)> modify) {
   co_return co_await cluster->call_etcd([&](catalog::EtcdClient& etcd) {
@@ -137,6 +145,13 @@ Task<StatusOr<proto::DrainProgress>> drain_node(Cluster* cluster, proto::DrainNo
     CO_RETURN_IF_ERROR(co_await modify_node(cluster, node_id,
                                             [&](auto& current) { current->set_is_draining(should_drain); }));
     spdlog::info("{} is {}", node_id, should_drain ? "draining" : "no longer draining");
+  }
+  if (!request.is_repetition() || (record->is_retired() && cluster->is_live(node_id))) {
+    const bool should_retire = should_drain && co_await is_storage_node_down(cluster, record);
+    if (should_retire != record->is_retired()) {
+      CO_RETURN_IF_ERROR(co_await modify_node(
+          cluster, node_id, [&](auto& current) { current->set_is_retired(should_retire); }));
+    }
   }
   CO_ASSIGN_OR_RETURN(const size_t tenant_count, co_await count_remaining_tenants(cluster, record));
   if (should_drain && request.unregister() && tenant_count == 0) {

@@ -55,7 +55,9 @@ class GroupPlanner {
       if (const NodeUsage* spare = select_spare(nodes_))
         return Move{nodes_, append_node(nodes_, *spare), spare->node.id() + " is available"};
     }
-    return plan_zone_spreading();
+    if (auto move = plan_zone_spreading()) return move;
+    if (auto move = plan_slow_owner_exchange()) return move;
+    return plan_slow_replacement();
   }
 
   [[nodiscard]] std::optional<Move> plan_balancing() const {
@@ -152,6 +154,31 @@ class GroupPlanner {
     return Move{nodes_, append_node(peers, *spare), describe_defect(*leaving), /*is_failover=*/true};
   }
 
+  [[nodiscard]] std::optional<Move> plan_slow_owner_exchange() const {
+    if (group_.kind != GroupKind::kPageServers || !get_node(nodes_.back()).health.is_healthy() ||
+        !get_node(nodes_.front()).health.is_slow_for(options_.failover_timeout))
+      return std::nullopt;
+    return Move{.old_nodes = nodes_,
+                .new_nodes = {nodes_.rbegin(), nodes_.rend()},
+                .reason = nodes_.front() + " has a slow disk",
+                .is_optional = true};
+  }
+
+  /// A slow node still serves, so it is replaced only by a healthy one, and never at the cost of a zone.
+  [[nodiscard]] std::optional<Move> plan_slow_replacement() const {
+    for (const std::string& node_id : nodes_) {
+      const NodeUsage& leaving = get_node(node_id);
+      if (!leaving.health.is_slow_for(options_.dead_timeout)) continue;
+      const NodeIds peers = remove_node(nodes_, node_id);
+      const NodeUsage* spare = select_spare(peers);
+      if (spare == nullptr || spare->health.is_slow() ||
+          (find_critical_zone(append_node(peers, *spare)) && !find_critical_zone(nodes_)))
+        continue;
+      return Move{nodes_, order_live_first(append_node(peers, *spare)), node_id + " has a slow disk"};
+    }
+    return std::nullopt;
+  }
+
   [[nodiscard]] std::optional<Move> plan_upgrade_candidacy() const {
     const std::string agent_id = get_upgrade_agent_id();
     const NodeUsage& agent = get_node(agent_id);
@@ -171,7 +198,16 @@ class GroupPlanner {
     return catalog::find_critical_zone(zones, count_required_nodes(group_.kind, node_ids.size()));
   }
 
-  /// Replaces one node if the loss of its zone would stop the tenant, and afterwards no zone's would.
+  /// Whether no zone is critical for `node_ids`, at the latest after the replacement of their first node.
+  [[nodiscard]] bool can_finish_zone_spreading(const NodeIds& node_ids) const {
+    if (!find_critical_zone(node_ids)) return true;
+    const NodeIds peers = remove_node(node_ids, node_ids.front());
+    const NodeUsage* spare = select_spare(peers);
+    return spare != nullptr && !find_critical_zone(append_node(peers, *spare));
+  }
+
+  /// Replaces one node if the loss of its zone would stop the tenant. Three keepers in one zone need two
+  /// moves.
   [[nodiscard]] std::optional<Move> plan_zone_spreading() const {
     const std::optional<std::string> zone = find_critical_zone(nodes_);
     if (!zone) return std::nullopt;
@@ -184,7 +220,7 @@ class GroupPlanner {
       return std::nullopt;
     const NodeUsage* spare = select_spare(peers);
     if (spare == nullptr || spare->health.duration < options_.failover_timeout ||
-        find_critical_zone(append_node(peers, *spare)))
+        !can_finish_zone_spreading(append_node(peers, *spare)))
       return std::nullopt;
     return Move{nodes_, append_node(peers, *spare), "they depend on zone " + *zone};
   }
@@ -250,7 +286,8 @@ class GroupPlanner {
       demand.weight += primary_weight;
     }
     const NodeUsage* spare = select_spare(demand);
-    if (spare == nullptr || spare->health.duration < options_.balance_delay) return std::nullopt;
+    if (spare == nullptr || spare->health.is_slow() || spare->health.duration < options_.balance_delay)
+      return std::nullopt;
     const size_t old_zone_count = inventory_.count_in_zone(peers, source.node.zone());
     const size_t new_zone_count = inventory_.count_in_zone(peers, spare->node.zone());
     if (new_zone_count > old_zone_count ||
@@ -274,7 +311,7 @@ class GroupPlanner {
     const int64_t weight = inventory_.get_weight(*group_.tenant, first.role);
     for (size_t index = 1; index < nodes_.size(); ++index) {
       const NodeUsage& other = get_node(nodes_[index]);
-      if (other.health.duration < options_.balance_delay ||
+      if (other.health.is_slow() || other.health.duration < options_.balance_delay ||
           first.get_first_rank_utilization(-first.get_tolerated_load()) <=
               kImbalanceFactor * other.get_first_rank_utilization(weight)) {
         continue;

@@ -19,7 +19,7 @@ struct RepairOptions {
   bool is_balancing_enabled = true;
   /// Whether busy primaries leave overloaded agents, at a moment when that interrupts no session.
   bool balances_primaries = true;
-  /// Limits the concurrent moves that copy data.
+  /// Limits the concurrent moves that copy data to or from one node.
   size_t max_concurrent_moves = 8;
 };
 
@@ -32,6 +32,9 @@ struct Group {
   int shard_index = 0;
 
   [[nodiscard]] NodeIds get_node_ids() const;
+  [[nodiscard]] bool is_changing_keepers() const {
+    return kind == GroupKind::kKeepers && tenant->has_keeper_change();
+  }
   /// Returns this group's list in `record`; not for keepers.
   google::protobuf::RepeatedPtrField<std::string>& get_stateless_nodes(proto::TenantRecord& record) const;
   /// Such as "page servers of shard 0 of tenant main".

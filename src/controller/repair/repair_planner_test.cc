@@ -1,10 +1,12 @@
 #include "controller/repair/repair_planner.h"
 
 #include <cmath>
+#include <random>
 #include <set>
 
 #include "common/testing.h"
 #include "controller/placement/placement.h"
+#include "controller/repair/repair_queue.h"
 
 namespace baton::controller {
 namespace {
@@ -234,6 +236,18 @@ TEST_F(PlanningTest, AddedNodesTakeLoadWithFewMoves) {
   EXPECT_LT(move_count, 1500);
 }
 
+TEST_F(PlanningTest, KeepersOfOneZoneMoveOnceThreeZonesAreLive) {
+  add_nodes_of_each_role(9);
+  for (const int number : {2, 3, 5, 6, 8, 9}) health_[fmt::format("keeper-{}", number)] = kDead;
+  create_tenants(10);
+
+  health_["keeper-2"] = {.duration = 1h};
+  EXPECT_EQ(run_planner(plan_repair), 0);
+  health_["keeper-3"] = {.duration = 1h};
+  EXPECT_EQ(run_planner(plan_repair), 20);
+  expect_distinct_zones();
+}
+
 TEST_F(PlanningTest, ZoneSpreadIsRestoredAfterZoneReturns) {
   add_nodes_of_each_role(6);
   create_tenants(100);
@@ -422,6 +436,103 @@ TEST_F(PlanningTest, UpgradeAgentBecomesACandidateAlthoughItIsUnsuitable) {
   (*tenants_[0]->mutable_settings())["baton.upgrade_agent"] = "agent-4";
   EXPECT_EQ(run_planner(plan_repair), 1);
   EXPECT_EQ(tenants_[0]->agents(0), "agent-4");
+}
+
+class RepairQueueTest : public PlanningTest {
+ protected:
+  /// Starts every permitted job, finishes a random one, and repeats that. Returns the jobs in their order of
+  /// start.
+  std::vector<RepairQueue::Job> run_queue(uint32_t seed) {
+    std::map<TimelineId, std::shared_ptr<proto::TenantRecord>> tenants;
+    RepairQueue queue(options_, [&](TimelineId timeline) { return tenants.at(timeline); });
+    Inventory inventory = make_inventory();
+    for (const auto& tenant : tenants_) {
+      tenants.emplace(tenant->timeline(), tenant);
+      queue.add_tenant(tenant, inventory);
+    }
+    std::minstd_rand random(seed);
+    std::vector<RepairQueue::Job> started_jobs;
+    std::vector<RepairQueue::Job> running_jobs;
+    std::map<std::string, size_t> copy_counts;
+    while (queue.has_ready_group() || !running_jobs.empty()) {
+      if (!queue.has_ready_group()) {
+        std::swap(running_jobs[random() % running_jobs.size()], running_jobs.back());
+        const RepairQueue::Job job = std::move(running_jobs.back());
+        running_jobs.pop_back();
+        for (const std::string& node_id : job.move->new_nodes)
+          copy_counts[node_id] -= job.move->is_failover ? 0 : 1;
+        *tenants.at(TimelineId(job.group.tenant->timeline())) = preview_move(job.group, *job.move, inventory);
+        queue.finish_job(job);
+        queue.add_tenant(job.group.tenant, inventory);
+        continue;
+      }
+      const std::optional<RepairQueue::Job> job = queue.plan_next_group(inventory);
+      ++plan_count_;
+      if (!job) continue;
+      if (std::ranges::any_of(running_jobs, [&](const auto& other) {
+            return other.group.tenant == job->group.tenant && other.group.kind == job->group.kind;
+          })) {
+        queue.finish_job(*job);
+        continue;
+      }
+      for (const std::string& node_id : job->move->new_nodes)
+        EXPECT_LE(copy_counts[node_id] += job->move->is_failover ? 0 : 1, options_.max_concurrent_moves);
+      inventory.count_assignments(*job->group.tenant, -1);
+      inventory.count_assignments(preview_move(job->group, *job->move, inventory));
+      started_jobs.push_back(*job);
+      running_jobs.push_back(*job);
+      max_running_count_ = std::max(max_running_count_, running_jobs.size());
+    }
+    EXPECT_EQ(queue.count_waiting_groups(), 0);
+    return started_jobs;
+  }
+
+  size_t plan_count_ = 0;
+  size_t max_running_count_ = 0;
+};
+
+TEST_F(RepairQueueTest, RandomFailuresAreRepairedCompletelyWithinTheLimits) {
+  add_nodes_of_each_role(9);
+  create_tenants(100);
+  for (uint32_t seed = 1; seed <= 30; ++seed) {
+    std::mt19937 random(seed);
+    options_.max_concurrent_moves = 1 + seed % 4;
+    for (auto& [node_id, health] : health_)
+      health = random() % 6 == 0 ? kDead
+                                 : NodeHealth{.duration = 1h, .slow_duration = random() % 6 == 0 ? 1h : 0h};
+    run_queue(seed);
+    ASSERT_EQ(run_planner(plan_repair), 0) << "seed=" << seed;
+  }
+}
+
+TEST_F(RepairQueueTest, FailoversPrecedeActiveTenantsAndThosePrecedeSuspendedOnes) {
+  add_nodes_of_each_role(3);
+  create_tenants(60);
+  add_nodes_of_each_role(1);
+  (*traffic_)[TimelineId(tenants_[30]->timeline())].transactions_per_second = 1;
+  health_["keeper-1"] = kDead;
+  health_["pageserver-1"] = kRecentlyDown;
+
+  const std::vector<RepairQueue::Job> jobs = run_queue(1);
+
+  const auto is_failover = [](const RepairQueue::Job& job) { return job.move->is_failover; };
+  ASSERT_TRUE(is_failover(jobs.front()) && std::ranges::is_partitioned(jobs, is_failover));
+  EXPECT_EQ(std::ranges::partition_point(jobs, is_failover)->group.tenant, tenants_[30]);
+}
+
+TEST_F(RepairQueueTest, ZoneLossOnThreeHundredMachinesNeedsFewPlansPerMove) {
+  shares_hosts_ = true;
+  add_nodes_of_each_role(300);
+  create_tenants(3'000);
+  for (const auto& [node_id, record] : records_) {
+    if (record->node().zone() == "0") health_[node_id] = kDead;
+  }
+
+  const size_t move_count = run_queue(1).size();
+
+  EXPECT_GT(move_count, 7'500);
+  EXPECT_LT(plan_count_, 8 * move_count);
+  EXPECT_GT(max_running_count_, 256);
 }
 
 }  // namespace

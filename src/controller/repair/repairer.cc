@@ -3,12 +3,9 @@
 #include <algorithm>
 
 #include "consensus/quorum.h"
-#include "controller/recovery/tenant_recovery.h"
 #include "controller/repair/keeper_change.h"
 #include "controller/repair/moves.h"
-#include "controller/tenant/deletion_records.h"
-#include "controller/tenant/tenant_creation.h"
-#include "controller/tenant/tenant_deletion.h"
+#include "controller/tenant/outdated_log.h"
 #include "controller/tenant/tenant_split.h"
 #include "controller/tenant/timeline_lifecycle.h"
 #include "runtime/metrics.h"
@@ -19,14 +16,47 @@ namespace {
 constexpr Duration kRoundInterval = 500ms;
 /// After a round, the next one waits this many times as long as planning took.
 constexpr int kPlanningDelayFactor = 4;
+/// Planning yields the event loop after this long.
+constexpr Duration kPlanningSlice = 20ms;
+/// Lets finished jobs accumulate, so that they share one inventory.
+constexpr Duration kPlanningDelay = 5ms;
+/// Covers what no event reports, such as the move of a primary.
+constexpr Duration kScanInterval = 30s;
+constexpr Duration kWatchTimeout = 1s;
 constexpr Duration kDeletionInterval = 2s;
 constexpr Duration kRetryDelay = 2s;
-/// The limit for each class of jobs that copy no data.
-constexpr size_t kMaxCatalogJobCount = 24;
+constexpr size_t kMaxCleanupCount = 24;
 constexpr size_t kBalancedTenantsPerRound = 128;
 
-bool is_changing_keepers(const Group& group) {
-  return group.kind == GroupKind::kKeepers && group.tenant->has_keeper_change();
+/// Returns a value that changes whenever plan_repair may decide differently because of a node.
+std::string encode_node_states(const Inventory& inventory, const RepairOptions& options) {
+  std::string states;
+  for (const auto& [node_id, usage] : inventory.get_nodes()) {
+    const NodeHealth& health = usage.health;
+    states += fmt::format(
+        "{} {} {} {:d}{:d}{:d}{:d}{:d}{:d}{:d}\n", node_id, usage.node.address(), usage.node.zone(),
+        usage.is_draining, health.is_live, health.duration >= options.failover_timeout,
+        health.is_down_for(options.dead_timeout), health.is_slow(),
+        health.is_slow_for(options.failover_timeout), health.is_slow_for(options.dead_timeout));
+  }
+  return states;
+}
+
+/// Returns whether `current`, a later record of the tenant, shows the end of a move of `group`.
+bool has_completed_move(const Group& group, const catalog::TenantPtr& current) {
+  if (group.kind == GroupKind::kKeepers) {
+    return !current->has_keeper_change() &&
+           (group.is_changing_keepers() ||
+            current->keepers().generation() > group.tenant->keepers().generation());
+  }
+  return current->shards_size() != group.tenant->shards_size() ||
+         Group{current, group.kind, group.shard_index}.get_node_ids() != group.get_node_ids();
+}
+
+/// Makes later plans take the load of `move` into account.
+void count_move(const Group& group, const Move& move, Inventory& inventory) {
+  inventory.count_assignments(*group.tenant, -1);
+  inventory.count_assignments(preview_move(group, move, inventory));
 }
 
 /// A failover has its own job, because the group's other job may be waiting for a dead node.
@@ -38,7 +68,20 @@ std::string get_job_name(const Group& group, bool is_failover) {
 }  // namespace
 
 Repairer::Repairer(Cluster& cluster, const LeaderElection& election, RepairOptions options)
-    : cluster_(cluster), election_(election), options_(options), job_finished_(cluster.node.executor) {
+    : cluster_(cluster),
+      election_(election),
+      options_(options),
+      job_finished_(cluster.node.executor),
+      queue_(options, std::bind_front(&Repairer::find_active_tenant, this)),
+      queue_changed_(cluster.node.executor) {
+  cluster.node.catalog->add_tenant_listener(
+      [this](const catalog::TenantPtr& previous, const catalog::TenantPtr& current) {
+        asio::post(cluster_.node.executor,
+                   [this, timeline = TimelineId((current ? current : previous)->timeline())] {
+                     report_change(timeline);
+                   });
+      });
+  spawn(cluster.node.executor, run_repairs());
   spawn(cluster.node.executor, run_rounds());
 }
 
@@ -46,29 +89,15 @@ Task<> Repairer::run_rounds() {
   while (true) {
     co_await job_finished_.wait_until([this] { return std::exchange(has_finished_move_, false); },
                                       Clock::now() + kRoundInterval);
-    if (!election_.is_leader()) {
-      // The leader cannot tell that a live controller has restarted since it began these.
-      absl::erase_if(blocked_until_, [](const auto& job) { return job.second <= Clock::now(); });
-      for (const catalog::TenantPtr& tenant : cluster_.node.catalog->list_tenants()) {
-        for (const proto::TenantRecord* record : {tenant.get(), &tenant->pending_successor()}) {
-          if (record->state() != proto::TenantRecord::CREATING ||
-              record->controller_id() != cluster_.node.get_id() || !is_abandoned(cluster_, *record))
-            continue;
-          start_job("delete the unfinished timeline of tenant " + tenant->name(), JobClass::kCleanup,
-                    abandon_tenant(&cluster_, *record));
-        }
-      }
-      continue;
-    }
+    if (!election_.is_leader()) continue;
     const TimePoint start_time = Clock::now();
     absl::erase_if(blocked_until_, [&](const auto& job) { return job.second <= start_time; });
     std::vector<catalog::TenantPtr> tenants = cluster_.node.catalog->list_tenants();
     start_cleanups(tenants);
     std::erase_if(tenants, [](const auto& tenant) { return tenant->state() != proto::TenantRecord::ACTIVE; });
-    Inventory inventory = cluster_.make_inventory();
-    start_repairs(tenants, inventory);
-    if (options_.is_balancing_enabled &&
-        running_counts_[JobClass::kCopy] + running_counts_[JobClass::kFailover] == 0) {
+    if (options_.is_balancing_enabled && !queue_.has_ready_group() &&
+        running_counts_[JobClass::kRepair] + running_counts_[JobClass::kBalancing] == 0) {
+      Inventory inventory = cluster_.make_inventory();
       start_balancing(tenants, inventory);
     }
     co_await sleep_for(kPlanningDelayFactor * (Clock::now() - start_time));
@@ -81,56 +110,112 @@ void Repairer::start_cleanups(const std::vector<catalog::TenantPtr>& tenants) {
     start_job("delete the data of deleted tenants", JobClass::kCleanup, resume_deletions(&cluster_));
   }
   for (const catalog::TenantPtr& tenant : tenants) {
-    if (is_abandoned(cluster_, *tenant)) {
-      start_job("remove the unfinished tenant " + tenant->name(), JobClass::kCleanup,
-                abandon_tenant(&cluster_, *tenant));
-    } else if (tenant->has_abandoned_record()) {
-      start_job("delete the abandoned timeline of tenant " + tenant->name(), JobClass::kCleanup,
-                store_deletions(&cluster_, tenant->name()));
-    } else if (has_abandoned_successor(cluster_, *tenant)) {
-      start_job("delete the unfinished timeline of tenant " + tenant->name(), JobClass::kCleanup,
-                abandon_tenant(&cluster_, tenant->pending_successor()));
-    } else if (has_unfinished_split(cluster_, *tenant)) {
+    if (has_obsolete_shards(*tenant)) {
       start_job("finish the split of tenant " + tenant->name(), JobClass::kCleanup,
-                resume_split(&cluster_, *tenant));
+                retire_shards(&cluster_, tenant->name()));
+    } else if (!tenant->replaced_pageservers().empty()) {
+      start_job("forget the replaced page servers of tenant " + tenant->name(), JobClass::kCleanup,
+                forget_replaced_pageservers(&cluster_, *tenant));
     }
   }
 }
 
-void Repairer::start_repairs(const std::vector<catalog::TenantPtr>& tenants, Inventory& inventory) {
-  // Begun changes go first, so that the number of stored changes stays within the limit too.
-  std::multimap<std::pair<bool, int>, Group> groups_by_priority;
-  size_t degraded_count = 0;
-  size_t quorum_loss_count = 0;
-  for (const catalog::TenantPtr& tenant : tenants) {
-    bool is_degraded = false;
-    for (const Group& group : list_groups(tenant)) {
-      is_degraded |=
-          !std::ranges::all_of(group.get_node_ids(), std::bind_front(&Cluster::is_live, &cluster_));
-      if (!is_changing_keepers(group) && !plan_repair(group, inventory, options_)) continue;
-      const int tolerated_count = count_tolerated_failures(group, inventory);
-      groups_by_priority.emplace(std::pair(!is_changing_keepers(group), tolerated_count), group);
+Task<> Repairer::run_repairs() {
+  auto& quorum_gauge =
+      metrics::get_gauge("baton_controller_tenants_without_quorum", "Tenants whose keepers are mostly down");
+  auto& degraded_gauge =
+      metrics::get_gauge("baton_controller_degraded_tenants", "Tenants with a node that is down");
+  auto& pending_gauge =
+      metrics::get_gauge("baton_controller_pending_repairs", "Repairs that are running or waiting");
+  const auto has_work = [this] {
+    return election_.is_leader() && (queue_.has_ready_group() || !changed_timelines_.empty());
+  };
+  for (;; co_await sleep_for(kPlanningDelay)) {
+    co_await queue_changed_.wait_until(has_work, Clock::now() + kRoundInterval);
+    if (!election_.is_leader()) {
+      changed_timelines_.clear();
+      next_scan_time_ = {};
+      continue;
     }
-    degraded_count += is_degraded ? 1 : 0;
-    if (is_degraded &&
-        !consensus::has_quorum(tenant->keepers(), std::bind_front(&Cluster::is_live, &cluster_)))
-      ++quorum_loss_count;
+    Inventory inventory = cluster_.make_inventory();
+    queue_tenants(inventory);
+    start_repairs(inventory);
+    quorum_gauge.Set(timelines_without_quorum_.size());
+    degraded_gauge.Set(degraded_timelines_.size());
+    pending_gauge.Set(running_repairs_.size() + queue_.count_waiting_groups());
   }
-  metrics::get_gauge("baton_controller_tenants_without_quorum", "Tenants whose keepers are mostly down")
-      .Set(quorum_loss_count);
-  metrics::get_gauge("baton_controller_degraded_tenants", "Tenants with a node that is down")
-      .Set(degraded_count);
-  metrics::get_gauge("baton_controller_pending_repairs", "Repairs that are running or waiting")
-      .Set(groups_by_priority.size());
+}
 
-  for (const auto& [priority, group] : groups_by_priority) {
-    // Planning again takes the load of the moves just started into account.
-    if (is_changing_keepers(group)) {
-      start_move(group, std::nullopt, inventory);
-    } else if (const std::optional<Move> move = plan_repair(group, inventory, options_)) {
-      start_move(group, move, inventory);
-    }
+catalog::TenantPtr Repairer::find_active_tenant(TimelineId timeline) const {
+  const catalog::TenantPtr tenant = cluster_.node.catalog->find_tenant(timeline);
+  return tenant && tenant->state() == proto::TenantRecord::ACTIVE ? tenant : nullptr;
+}
+
+void Repairer::queue_tenants(const Inventory& inventory) {
+  if (std::string states = encode_node_states(inventory, options_);
+      states != node_states_ || Clock::now() >= next_scan_time_) {
+    node_states_ = std::move(states);
+    next_scan_time_ = Clock::now() + kScanInterval;
+    queue_.clear_groups();
+    changed_timelines_.merge(degraded_timelines_);
+    for (const catalog::TenantPtr& tenant : cluster_.node.catalog->list_tenants())
+      changed_timelines_.emplace(tenant->timeline());
   }
+  for (const auto& [timeline, traffic] : *cluster_.traffic) {
+    if (!traffic.unsuitable_agent_ids.empty()) changed_timelines_.insert(timeline);
+  }
+  const auto is_live = std::bind_front(&Cluster::is_live, &cluster_);
+  for (const TimelineId timeline : std::exchange(changed_timelines_, {})) {
+    degraded_timelines_.erase(timeline);
+    timelines_without_quorum_.erase(timeline);
+    const catalog::TenantPtr tenant = find_active_tenant(timeline);
+    if (!tenant) continue;
+    queue_.add_tenant(tenant, inventory);
+    for (const Group& group : list_groups(tenant)) {
+      if (!std::ranges::all_of(group.get_node_ids(), is_live)) degraded_timelines_.insert(timeline);
+    }
+    if (!consensus::has_quorum(tenant->keepers(), is_live)) timelines_without_quorum_.insert(timeline);
+  }
+}
+
+void Repairer::start_repairs(Inventory& inventory) {
+  for (const auto& [name, job] : running_repairs_) {
+    const Group current{find_active_tenant(TimelineId(job.group.tenant->timeline())), job.group.kind,
+                        job.group.shard_index};
+    const bool is_unstored = job.move && current.tenant &&
+                             current.shard_index < current.tenant->shards_size() &&
+                             !current.is_changing_keepers() && current.get_node_ids() == job.move->old_nodes;
+    if (is_unstored) count_move(current, *job.move, inventory);
+  }
+  for (const TimePoint deadline = Clock::now() + kPlanningSlice;
+       queue_.has_ready_group() && Clock::now() < deadline;) {
+    const std::optional<RepairQueue::Job> job = queue_.plan_next_group(inventory);
+    if (!job) continue;
+    const std::string name = get_job_name(job->group, job->move && job->move->is_failover);
+    if (!can_start_job(name, JobClass::kRepair)) {
+      // The end of the other job, or of its retry delay, queues the group again.
+      queue_.finish_job(*job);
+      continue;
+    }
+    if (job->move) count_move(job->group, *job->move, inventory);
+    running_repairs_.emplace(name, *job);
+    blocked_until_[name] = TimePoint::max();
+    ++running_counts_[JobClass::kRepair];
+    spawn(cluster_.node.executor, run_repair(name));
+  }
+}
+
+Task<> Repairer::run_repair(std::string name) {
+  const RepairQueue::Job job = running_repairs_.at(name);
+  co_await run_job(name, JobClass::kRepair, run_move(job.group, job.move));
+  running_repairs_.erase(name);
+  queue_.finish_job(job);
+  queue_changed_.notify_all();
+}
+
+void Repairer::report_change(TimelineId timeline) {
+  changed_timelines_.insert(timeline);
+  queue_changed_.notify_all();
 }
 
 void Repairer::start_balancing(const std::vector<catalog::TenantPtr>& tenants, Inventory& inventory) {
@@ -141,7 +226,7 @@ void Repairer::start_balancing(const std::vector<catalog::TenantPtr>& tenants, I
   }
   const size_t max_move_count = (options_.max_concurrent_moves + 1) / 2;
   for (size_t count = 0; count < std::min(tenants.size(), kBalancedTenantsPerRound); ++count) {
-    if (running_counts_[JobClass::kCopy] >= max_move_count) return;
+    if (running_counts_[JobClass::kBalancing] >= max_move_count) return;
     start_balancing_move(tenants[next_balancing_index_++ % tenants.size()], inventory);
   }
 }
@@ -150,39 +235,51 @@ void Repairer::start_balancing_move(const catalog::TenantPtr& tenant, Inventory&
   const TimelineId timeline(tenant->timeline());
   if (moving_timelines_.contains(timeline)) return;
   for (const Group& group : list_groups(tenant)) {
-    if (is_changing_keepers(group) || !can_start_job(get_job_name(group, false), JobClass::kCopy)) continue;
+    if (group.is_changing_keepers() || !can_start_job(get_job_name(group, false), JobClass::kBalancing))
+      continue;
     if (const std::optional<Move> move = plan_balancing(group, inventory, options_)) {
       moving_timelines_.insert(timeline);
-      return start_move(group, move, inventory);
+      count_move(group, *move, inventory);
+      return start_job(get_job_name(group, false), JobClass::kBalancing, run_move(group, move));
     }
   }
 }
 
-void Repairer::start_move(const Group& group, const std::optional<Move>& move, Inventory& inventory) {
-  const bool is_failover = move && move->is_failover;
-  const std::string name = get_job_name(group, is_failover);
-  const JobClass job_class = is_failover ? JobClass::kFailover : JobClass::kCopy;
-  if (!can_start_job(name, job_class)) return;
-  start_job(name, job_class, run_move(group, move));
-  if (!move) return;
-  inventory.count_assignments(*group.tenant, -1);
-  inventory.count_assignments(preview_move(group, *move, inventory));
+Task<Status> Repairer::run_move(Group group, std::optional<Move> move) {
+  const Status status = co_await complete_move(group, std::move(move));
+  spawn(cluster_.node.executor, report_change_after(TimelineId(group.tenant->timeline()),
+                                                    status.ok() ? 0s : kRetryDelay + kRoundInterval));
+  co_return status;
 }
 
-Task<Status> Repairer::run_move(Group group, std::optional<Move> move) {
+Task<> Repairer::report_change_after(TimelineId timeline, Duration delay) {
+  co_await sleep_for(delay);
+  report_change(timeline);
+}
+
+Task<Status> Repairer::complete_move(Group group, std::optional<Move> move) {
   if (move) CO_RETURN_IF_ERROR(co_await execute_move(&cluster_, group, *move));
   if (group.kind == GroupKind::kKeepers) {
     CO_RETURN_IF_ERROR(co_await finish_keeper_change(&cluster_, group.tenant, options_.failover_timeout));
   }
-  // The next round then plans from the result of this move.
+  // The next plan must start from the result of this move. A refresh would make etcd count every key.
+  for (const TimePoint deadline = Clock::now() + kWatchTimeout; Clock::now() < deadline;
+       co_await sleep_for(kPlanningDelay)) {
+    const catalog::TenantPtr current = find_active_tenant(TimelineId(group.tenant->timeline()));
+    if (!current || has_completed_move(group, current)) co_return OkStatus();
+  }
   co_return co_await cluster_.refresh_catalog();
 }
 
 bool Repairer::can_start_job(const std::string& name, JobClass job_class) const {
+  const auto delay = blocked_until_.find(name);
+  if ((delay != blocked_until_.end() && delay->second > Clock::now()) || running_repairs_.contains(name))
+    return false;
   const auto running_count = running_counts_.find(job_class);
-  const size_t max_count = job_class == JobClass::kCopy ? options_.max_concurrent_moves : kMaxCatalogJobCount;
-  return !blocked_until_.contains(name) &&
-         (running_count == running_counts_.end() || running_count->second < max_count);
+  const size_t max_count =
+      job_class == JobClass::kBalancing ? options_.max_concurrent_moves : kMaxCleanupCount;
+  return job_class == JobClass::kRepair || running_count == running_counts_.end() ||
+         running_count->second < max_count;
 }
 
 void Repairer::start_job(const std::string& name, JobClass job_class, Task<Status> job) {

@@ -4,7 +4,7 @@
 
 #include "controller/cluster.h"
 #include "controller/leader_election.h"
-#include "controller/repair/repair_planner.h"
+#include "controller/repair/repair_queue.h"
 
 namespace baton::controller {
 
@@ -16,17 +16,25 @@ class Repairer {
   Repairer(Cluster& cluster, const LeaderElection& election, RepairOptions options);
 
  private:
-  /// Each class has its own limit on running jobs, so that copying data never delays a failover.
-  enum class JobClass { kCopy, kFailover, kCleanup };
+  /// RepairQueue limits the repairs.
+  enum class JobClass { kRepair, kBalancing, kCleanup };
 
   Task<> run_rounds();
   void start_cleanups(const std::vector<catalog::TenantPtr>& tenants);
-  void start_repairs(const std::vector<catalog::TenantPtr>& tenants, Inventory& inventory);
+  Task<> run_repairs();
+  [[nodiscard]] catalog::TenantPtr find_active_tenant(TimelineId timeline) const;
+  /// Queues the changed tenants, or all of them if the state of a node has changed.
+  void queue_tenants(const Inventory& inventory);
+  void start_repairs(Inventory& inventory);
+  Task<> run_repair(std::string name);
+  void report_change(TimelineId timeline);
   void start_balancing(const std::vector<catalog::TenantPtr>& tenants, Inventory& inventory);
-  /// Without a move, continues the tenant's stored keeper change.
   void start_balancing_move(const catalog::TenantPtr& tenant, Inventory& inventory);
-  void start_move(const Group& group, const std::optional<Move>& move, Inventory& inventory);
+  /// Without a move, continues the tenant's stored keeper change.
+  Task<Status> complete_move(Group group, std::optional<Move> move);
+  /// Calls complete_move, and has the tenant planned again.
   Task<Status> run_move(Group group, std::optional<Move> move);
+  Task<> report_change_after(TimelineId timeline, Duration delay);
 
   [[nodiscard]] bool can_start_job(const std::string& name, JobClass job_class) const;
   void start_job(const std::string& name, JobClass job_class, Task<Status> job);
@@ -37,6 +45,15 @@ class Repairer {
   RepairOptions options_;
   AsyncCondition job_finished_;
   bool has_finished_move_ = false;
+  RepairQueue queue_;
+  AsyncCondition queue_changed_;
+  absl::flat_hash_set<TimelineId> changed_timelines_;
+  absl::flat_hash_set<TimelineId> degraded_timelines_;
+  absl::flat_hash_set<TimelineId> timelines_without_quorum_;
+  /// By job name.
+  std::map<std::string, RepairQueue::Job> running_repairs_;
+  std::string node_states_;
+  TimePoint next_scan_time_;
   /// By job name: TimePoint::max() while it runs, and the end of its delay after a failure.
   absl::flat_hash_map<std::string, TimePoint> blocked_until_;
   std::map<JobClass, size_t> running_counts_;

@@ -22,35 +22,15 @@ std::optional<TenantId> find_tenant_at_time(const std::vector<DeletionState>& st
   return latest == nullptr ? std::nullopt : std::optional(get_tenant_id(*latest));
 }
 
-/// Returns whether `later` is another tenant that has had the name of the deleted `earlier` since.
-bool has_reused_name(const TenantRecord& later, const TenantRecord& earlier) {
-  if (later.name() != earlier.name() || get_tenant_id(later) == get_tenant_id(earlier)) return false;
-  return later.has_history_end() ? later.history_end().time_us() > earlier.history_end().time_us()
-                                 : later.state() == TenantRecord::ACTIVE;
-}
-
 }  // namespace
 
-std::vector<TenantRecord> select_deleted_tenants(const std::vector<DeletionState>& states) {
-  std::map<TenantId, const DeletionState*> last_states;
-  for (const DeletionState& state : states) {
-    if (is_deleted_tenant(state.deletion.tenant()) || state.is_retained)
-      last_states[get_tenant_id(state.deletion.tenant())] = &state;
-  }
-  std::vector<TenantRecord> tenants;
-  for (const auto& [id, state] : last_states) {
-    if (state->is_retained && is_deleted_tenant(state->deletion.tenant()))
-      tenants.push_back(state->deletion.tenant());
-  }
-  std::ranges::sort(tenants, {}, [](const TenantRecord& record) { return record.history_end().time_us(); });
-  return tenants;
-}
-
-Task<StatusOr<TenantRecord>> find_deleted_tenant(Cluster* cluster, proto::CreateTenantRequest request) {
-  CO_RETURN_IF_ERROR(co_await store_deletions(cluster, request.name()));
+Task<StatusOr<TenantRecord>> find_deleted_tenant(Cluster* cluster, proto::CreateTenantRequest request,
+                                                 std::string project) {
   CO_ASSIGN_OR_RETURN(const auto states, co_await list_deletions(cluster));
   std::vector<TenantRecord> tenants = select_deleted_tenants(states);
-  std::erase_if(tenants, [&](const TenantRecord& record) { return record.name() != request.name(); });
+  std::erase_if(tenants, [&](const TenantRecord& record) {
+    return record.name() != request.name() || (!project.empty() && record.project() != project);
+  });
   std::optional<TenantId> id;
   if (request.has_deleted_tenant_id()) {
     id = TenantId(request.deleted_tenant_id());
@@ -63,36 +43,9 @@ Task<StatusOr<TenantRecord>> find_deleted_tenant(Cluster* cluster, proto::Create
                        request.name(), id ? fmt::format(" with id {}", *id) : "");
 }
 
-StatusOr<TenantId> select_tenant_to_purge(const std::vector<DeletionState>& states, const std::string& name) {
-  std::vector<TenantId> ids;
-  TenantRecord selected;
-  for (const TenantRecord& tenant : select_deleted_tenants(states)) {
-    if (tenant.name() != name) continue;
-    ids.push_back(get_tenant_id(tenant));
-    selected = tenant;
-  }
-  if (ids.empty()) return make_missing_tenant_error(name);
-  if (ids.size() > 1) {
-    return make_error(StatusCode::kFailedPrecondition,
-                      "{} deleted tenants have the name {:?}, so none was purged; select one with --id: {}",
-                      ids.size(), name, fmt::join(ids, ", "));
-  }
-  const bool is_name_reused = std::ranges::any_of(states, [&](const DeletionState& state) {
-    const TenantRecord& record = state.deletion.tenant();
-    return record.timeline() == selected.timeline() ? state.deletion.is_name_reused()
-                                                    : has_reused_name(record, selected);
-  });
-  if (!is_name_reused) return ids.front();
-  return make_error(
-      StatusCode::kNotFound,
-      "tenant {:?} does not exist; to purge an earlier deleted tenant of that name, pass --id {}", name,
-      ids.front());
-}
-
 Task<Status> mark_name_reused(Cluster* cluster, const std::vector<DeletionState>* states,
                               TenantRecord tenant) {
-  for (const auto& [deletion, is_retained] : *states) {
-    if (!is_retained || deletion.is_name_reused() || !has_reused_name(tenant, deletion.tenant())) continue;
+  for (const proto::Deletion& deletion : list_unmarked_predecessors(*states, tenant)) {
     const auto result = co_await modify_deletion(cluster, deletion.tenant(), [](auto& current) {
       if (current) current->set_is_name_reused(true);
       return OkStatus();
@@ -102,27 +55,19 @@ Task<Status> mark_name_reused(Cluster* cluster, const std::vector<DeletionState>
   co_return OkStatus();
 }
 
-Task<StatusOr<proto::DeletedTenantList>> list_deleted_tenants(Cluster* cluster,
-                                                              proto::ListDeletedTenantsRequest /*request*/) {
+Task<StatusOr<std::vector<DeletedTenant>>> list_deleted_tenants(Cluster* cluster) {
   CO_ASSIGN_OR_RETURN(const auto states, co_await list_deletions(cluster));
   std::map<uint64_t, const proto::Deletion*> deletions;
   for (const DeletionState& state : states) deletions[state.deletion.tenant().timeline()] = &state.deletion;
-  proto::DeletedTenantList list;
+  std::vector<DeletedTenant> list;
   for (const TenantRecord& tenant : select_deleted_tenants(states)) {
     const catalog::TenantPtr current = cluster->node.catalog->find_tenant(tenant.name());
     if (current && current->state() == TenantRecord::ACTIVE &&
         get_tenant_id(*current) == get_tenant_id(tenant))
       continue;
     const proto::Deletion& deletion = *deletions.at(tenant.timeline());
-    proto::DeletedTenant& entry = *list.add_tenants();
-    entry.set_id(get_tenant_id(tenant).value);
-    entry.set_name(tenant.name());
-    entry.set_deleted_at_us(tenant.history_end().time_us());
-    entry.set_retention_seconds(tenant.retention_seconds());
-    entry.set_size_bytes(tenant.size_bytes());
-    entry.set_is_archived(catalog::get_timeline_state(deletion) == proto::TIMELINE_ARCHIVED);
-    for (const std::string& node_id : list_awaited_nodes(*cluster, deletion))
-      entry.add_awaited_nodes(node_id);
+    list.push_back({tenant, catalog::get_timeline_state(deletion) == proto::TIMELINE_ARCHIVED,
+                    list_awaited_nodes(*cluster, deletion)});
   }
   co_return list;
 }

@@ -1,19 +1,12 @@
 #pragma once
 
-#include "catalog/timeline_records.h"
 #include "controller/cluster.h"
+#include "controller/tenant/retention.h"
 
 /// The records below catalog::kDeletionPrefix. Several requests and controllers can work on one deletion, so
 /// every write is conditional, and none reverses a step: a timeline's state and its history's end only
 /// advance.
 namespace baton::controller {
-
-/// Returns a deletion of which no step is done.
-proto::Deletion make_deletion(proto::TenantRecord tenant);
-
-/// Stores the deletions that the catalog's record of `name` calls for, and then removes their records from
-/// the catalog: its abandoned_record, and the record itself or its pending_successor if in state DELETING.
-Task<Status> store_deletions(Cluster* cluster, std::string name);
 
 Task<StatusOr<std::optional<proto::Deletion>>> read_deletion(Cluster* cluster, proto::TenantRecord tenant);
 
@@ -28,15 +21,6 @@ Status check_not_purged(const std::optional<proto::Deletion>& deletion, const pr
 /// As modify_deletion, but returns an ARCHIVED record unchanged, and NotFound for a PURGED one.
 Task<StatusOr<proto::Deletion>> modify_sealed_timeline(Cluster* cluster, proto::TenantRecord tenant,
                                                        std::function<Status(proto::Deletion&)> modify);
-
-/// Returns whether `record` is of a tenant that was deleted or purged, as opposed to a failed creation.
-bool is_deleted_tenant(const proto::TenantRecord& record);
-
-struct DeletionState {
-  proto::Deletion deletion;
-  /// Whether it has a history_end that is within the current retention of the tenant that the history is of.
-  bool is_retained = false;
-};
 
 /// Returns every deletion. A timeline precedes those that have it among their former_timelines.
 Task<StatusOr<std::vector<DeletionState>>> list_deletions(Cluster* cluster);

@@ -83,6 +83,25 @@ RoleSelection select_default_oids(const RoleCatalog& catalog) {
   return selection;
 }
 
+/// A keeper that is silent may have any change of a password, unless an operator has given up its disk.
+Task<bool> has_silent_keeper(Cluster* cluster, TenantRecord tenant) {
+  proto::GetLogStateRequest request;
+  request.set_timeline(tenant.timeline());
+  NodeIds keeper_ids = list_ids(consensus::list_keepers(tenant.keepers()));
+  std::erase_if(keeper_ids, [&](const std::string& id) { return is_retired(*cluster, id); });
+  const auto states =
+      co_await cluster->call_live_nodes<proto::LogState>(keeper_ids, request, kOptionalReadTimeout);
+  co_return std::ranges::any_of(
+      states, [](const auto& state) { return !state.ok() && !absl::IsNotFound(state.status()); });
+}
+
+/// For a `tenant` without a keeper quorum: reads the roles where a recovery would continue.
+Task<StatusOr<RoleCatalog>> read_surviving_roles(Cluster* cluster, TenantRecord tenant,
+                                                 RoleSelection selection) {
+  CO_ASSIGN_OR_RETURN(SurvivingWal end, co_await find_surviving_wal(cluster, tenant));
+  co_return co_await read_stored_roles(cluster, tenant, std::move(end), selection);
+}
+
 /// Returns the verifiers at the sealed end of `replaced`, or else those of `pending` if that end is lost.
 Task<StatusOr<InheritedVerifiers>> read_final_verifiers(Cluster* cluster, TenantRecord replaced,
                                                         InheritedVerifiers pending);
@@ -115,9 +134,8 @@ Task<StatusOr<InheritedVerifiers>> read_final_verifiers(Cluster* cluster, Tenant
     status = catalog.status();
   }
   if (!(end.ok() ? is_data_missing(status) : pending.lacks_quorum())) co_return status;
-  spdlog::warn(
-      "tenant {} gets the last passwords that a page server had, because the end of timeline {} is lost: {}",
-      replaced.name(), TimelineId(replaced.timeline()), status);
+  spdlog::warn("tenant {} gets the last surviving passwords, because the end of timeline {} is lost: {}",
+               replaced.name(), TimelineId(replaced.timeline()), status);
   pending.clear_is_pending();
   co_return pending;
 }
@@ -159,27 +177,25 @@ Task<StatusOr<InheritedVerifiers>> read_provisional_verifiers(Cluster* cluster, 
   const auto states = co_await log_client::read_quorum_states(
       cluster->node.client.get(), TimelineId(tenant.timeline()), tenant.keepers(), kOptionalReadTimeout);
   const Lsn lsn(states.ok() ? std::ranges::max(*states, {}, &proto::LogState::commit_lsn).commit_lsn() : 0);
-  const StatusOr<RoleCatalog> catalog =
-      co_await read_ingested_roles(cluster, tenant, lsn, selection, kOptionalReadTimeout);
+  const bool is_quorum_lost = !states.ok() && !co_await has_silent_keeper(cluster, tenant);
+  StatusOr<RoleCatalog> catalog;
+  if (is_quorum_lost) {
+    catalog = co_await read_surviving_roles(cluster, tenant, selection);
+    if (!is_data_missing(catalog.status()))
+      CO_RETURN_IF_ERROR(add_context(catalog.status(), "cannot read the current passwords"));
+  }
+  if (!catalog.ok())
+    catalog = co_await read_ingested_roles(cluster, tenant, lsn, selection, kOptionalReadTimeout);
   InheritedVerifiers verifiers;
   if (catalog.ok()) {
     CO_ASSIGN_OR_RETURN(verifiers, co_await derive_verifiers(cluster, tenant, *catalog));
   }
   verifiers.set_timeline(tenant.timeline());
+  verifiers.set_credentials_version(tenant.credentials_version());
   verifiers.set_is_pending(true);
-  verifiers.set_lacks_quorum(!states.ok());
+  verifiers.set_lacks_quorum(is_quorum_lost);
   *verifiers.mutable_restored_oids() = selection.oids();
   co_return verifiers;
-}
-
-void set_inherited_verifiers(TenantRecord& tenant, InheritedVerifiers verifiers) {
-  if (verifiers.is_pending() && verifiers.credentials_version() != tenant.credentials_version()) {
-    verifiers.set_credentials_version(tenant.credentials_version());
-    verifiers.clear_roles();
-    verifiers.clear_verifiers_by_oid();
-    verifiers.clear_other_verifiers_by_oid();
-  }
-  *tenant.mutable_inherited_verifiers() = std::move(verifiers);
 }
 
 Task<Status> store_final_verifiers(Cluster* cluster, TenantRecord replaced) {

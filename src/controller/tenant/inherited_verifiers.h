@@ -14,9 +14,6 @@ Task<StatusOr<proto::InheritedVerifiers>> read_provisional_verifiers(Cluster* cl
                                                                      proto::TenantRecord tenant,
                                                                      proto::TenantRecord successor);
 
-/// Call it in the catalog write that gives `tenant` a successor's timeline.
-void set_inherited_verifiers(proto::TenantRecord& tenant, proto::InheritedVerifiers verifiers);
-
 /// If a tenant's verifiers are pending on the timeline of `replaced`, seals that timeline and stores the
 /// verifiers of its end. Must succeed before its log or its objects are deleted.
 Task<Status> store_final_verifiers(Cluster* cluster, proto::TenantRecord replaced);

@@ -32,6 +32,16 @@ Task<Status> check_log_is_current(Cluster* cluster, proto::TenantRecord tenant) 
       tenant.name());
 }
 
+Task<Status> forget_replaced_pageservers(Cluster* cluster, proto::TenantRecord tenant) {
+  if (const Status status = co_await check_log_is_current(cluster, tenant); !status.ok())
+    co_return absl::AbortedError(status.message());
+  const auto result = co_await cluster->modify_active_tenant(tenant, [](proto::TenantRecord& current) {
+    current.clear_replaced_pageservers();
+    return OkStatus();
+  });
+  co_return result.status();
+}
+
 Task<> release_cold_wal(Cluster* cluster, proto::TenantRecord tenant) {
   proto::ReleaseColdWalRequest request;
   request.set_timeline(tenant.timeline());

@@ -4,6 +4,7 @@
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
 
+#include "catalog/extensions.h"
 #include "common/confinement.h"
 #include "common/units.h"
 #include "protocol/compute.pb.h"
@@ -17,13 +18,18 @@ constexpr size_t kMaxCachedResultCount = 64;
 
 /// Returns InvalidArgument if `output` has a message about the configuration.
 Status check_messages(const std::string& output) {
+  // PostgreSQL logs the errors of its configuration file, and then ends before it loads a library.
+  const bool has_loaded_libraries = absl::StrContains(output, fmt::format("\"{}\"", kSentinelLibrary));
   std::vector<std::string> messages;
   for (absl::string_view line : absl::StrSplit(output, '\n')) {
     const std::pair<std::string, std::string> parts = absl::StrSplit(line, absl::MaxSplits(":  ", 1));
     const auto& [severity, text] = parts;
+    // Page servers cannot replay the records of a custom resource manager.
+    const bool is_library_notice = has_loaded_libraries && severity.ends_with("LOG") &&
+                                   !absl::StrContains(text, "custom resource manager");
     if (text.empty() || absl::StrContains(text, kSentinelLibrary) || absl::StrContains(severity, "DEBUG") ||
         absl::StrContains(severity, "LOCATION") || absl::StrContains(text, "contains errors") ||
-        absl::StrContains(text, "is shut down")) {
+        absl::StrContains(text, "is shut down") || is_library_notice) {
       continue;
     }
     messages.push_back(text.substr(0, text.find(" in file \"")));
@@ -31,6 +37,21 @@ Status check_messages(const std::string& output) {
   if (messages.empty()) return OkStatus();
   return make_error(StatusCode::kInvalidArgument, "PostgreSQL rejects the settings: {}",
                     fmt::join(messages, "; "));
+}
+
+/// Checks that `directory` has the file NAME + `suffix` for each NAME in the setting `parameter`.
+Status check_listed_files(const proto::TenantRecord& tenant, const std::string& parameter,
+                          const std::filesystem::path& directory, const std::string& suffix) {
+  for (const std::string& name : catalog::list_setting_elements(tenant, parameter)) {
+    const std::filesystem::path path = directory / (name + suffix);
+    if (std::error_code error; absl::StrContains(name, '/') || !std::filesystem::exists(path, error)) {
+      return make_error(StatusCode::kInvalidArgument,
+                        "{} lists {:?}, which is not installed: {} has no file {}{} (in a checkout, `./baton "
+                        "build-extensions` installs the bundled ones)",
+                        parameter, name, directory.string(), name, suffix);
+    }
+  }
+  return OkStatus();
 }
 
 }  // namespace
@@ -41,6 +62,11 @@ StatusOr<uint64_t> ParameterValidator::validate_settings(const proto::TenantReco
   if (const auto size = shared_memory_sizes_.find(parameters); size != shared_memory_sizes_.end())
     return size->second;
   ASSIGN_OR_RETURN(const uint64_t size_bytes, check_parameters(parameters));
+  BATON_CHECK(runtime_.has_value());
+  const std::filesystem::path installation = runtime_->get_directory();
+  RETURN_IF_ERROR(check_listed_files(tenant, catalog::kAllowedExtensionsParameter,
+                                     installation / "share/extension", ".control"));
+  RETURN_IF_ERROR(check_listed_files(tenant, "baton.stateless_libraries", installation / "lib", ".so"));
   if (shared_memory_sizes_.size() == kMaxCachedResultCount) shared_memory_sizes_.clear();
   return shared_memory_sizes_[parameters] = size_bytes;
 }

@@ -1,22 +1,20 @@
 #pragma once
 
 #include "controller/cluster.h"
-#include "protocol/controller.pb.h"
+#include "controller/operation/state_machine.h"
 
-/// A deletion stores state DELETING, copies the record below catalog::kDeletionPrefix, and frees the name.
-/// Any controller can repeat these steps. timeline_lifecycle.h continues from there.
+/// The effects that end a timeline.
 namespace baton::controller {
 
-/// Succeeds once the name is free and the log of a retained history is sealed. Data on unreachable nodes is
-/// deleted by resume_deletions.
-Task<StatusOr<proto::Empty>> delete_tenant(Cluster* cluster, proto::DeleteTenantRequest request);
+Task<Status> check_history_can_be_retained(Cluster* cluster, proto::TenantRecord tenant);
+Task<Status> seal_deleted_log(Cluster* cluster, proto::TenantRecord tenant);
 
-/// Removes a tenant that is not ACTIVE, or a pending successor, from the catalog, and leaves its data to
-/// resume_deletions. Does nothing if the timeline has become ACTIVE.
-Task<Status> abandon_tenant(Cluster* cluster, proto::TenantRecord tenant);
+/// Makes the first attempt at the deletions that the operation has stored, and leaves a failure to
+/// resume_deletions.
+Task<Status> advance_ended_timelines(Cluster* cluster, const Records* records);
 
-/// Like abandon_tenant, for the request that failed to create the timeline. It also covers data that this
-/// request created after another controller had abandoned the timeline.
-Task<Status> discard_timeline(Cluster* cluster, proto::TenantRecord tenant);
+/// Only an ACTIVE timeline gets a writer. So if the log of one in state CREATING has had a term, the record
+/// is outdated, as in an older copy of etcd's data that no node has rejected yet.
+Task<Status> check_log_is_unused(Cluster* cluster, proto::TenantRecord tenant);
 
 }  // namespace baton::controller

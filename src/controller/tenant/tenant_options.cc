@@ -2,6 +2,7 @@
 
 #include <absl/strings/ascii.h>
 
+#include "catalog/extensions.h"
 #include "catalog/tenant_size.h"
 #include "common/crypto.h"
 #include "controller/placement/placement.h"
@@ -32,6 +33,12 @@ Status apply_settings(const proto::TenantOptions& options, proto::TenantRecord& 
     RETURN_IF_ERROR(catalog::check_parameter(name, value));
     (*tenant.mutable_settings())[absl::AsciiStrToLower(name)] = value;
   }
+  RETURN_IF_ERROR(check_range("extension_count", options.extensions().size(), 0, kMaxSettingCount));
+  for (const std::string& name : options.extensions())
+    RETURN_IF_ERROR(catalog::enable_extension(name, tenant));
+  // The default has the same value, and follows the database's new name in a branch.
+  if (catalog::list_setting_elements(tenant, catalog::kCronDatabaseParameter) == std::vector{tenant.name()})
+    tenant.mutable_settings()->erase(catalog::kCronDatabaseParameter);
   return check_range("setting_count", tenant.settings().size(), 0, kMaxSettingCount);
 }
 
@@ -79,6 +86,15 @@ Status apply_options(const proto::TenantOptions& options, const Inventory& inven
   if (options.has_replica_count()) {
     RETURN_IF_ERROR(check_range("replica_count", options.replica_count(), 0, kMaxReplicaCount));
     RETURN_IF_ERROR(place_replicas(inventory, options.replica_count(), tenant));
+  }
+  if (!options.project().empty())
+    RETURN_IF_ERROR(add_context(validate_tenant_name(options.project()), "a project is named like a tenant"));
+  if (options.has_project()) tenant.set_project(options.project());
+  if (options.has_is_protected()) tenant.set_is_protected(options.is_protected());
+  if (options.has_expires_at_us()) tenant.set_expires_at_us(options.expires_at_us());
+  if (tenant.is_protected()) {
+    if (options.expires_at_us() != 0) return absl::InvalidArgumentError("a protected tenant cannot expire");
+    tenant.clear_expires_at_us();
   }
   if (options.has_cpu_weight()) {
     RETURN_IF_ERROR(check_range("cpu_weight", options.cpu_weight(), 1, catalog::kMaxCpuWeight));

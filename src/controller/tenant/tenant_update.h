@@ -1,12 +1,15 @@
 #pragma once
 
 #include "controller/cluster.h"
-#include "protocol/controller.pb.h"
+#include "controller/operation/state_machine.h"
 
+/// The effects of `tenant set`.
 namespace baton::controller {
 
-/// Stores the change and returns once it is in effect on every live agent of the tenant. If a compute cannot
-/// start with new settings, the previous ones are stored again and the result is InvalidArgument.
-Task<StatusOr<proto::TenantRecord>> update_tenant(Cluster* cluster, proto::UpdateTenantRequest request);
+Task<Status> plan_update(Cluster* cluster, const Records* records, Observations* observations);
+
+/// Returns once the stored record is in effect, or InvalidArgument if a compute cannot start with its
+/// settings.
+Task<Status> wait_for_update(Cluster* cluster, const Records* records);
 
 }  // namespace baton::controller

@@ -214,6 +214,8 @@ class ArchivalAttempt {
 Task<Status> attempt_preparation(Cluster* cluster, TenantRecord* tenant) {
   CO_ASSIGN_OR_RETURN(const std::optional<Deletion> deletion, co_await read_deletion(cluster, *tenant));
   CO_RETURN_IF_ERROR(check_not_purged(deletion, *tenant));
+  // A history from a backup has had no nodes in this cluster.
+  if (!deletion->tenant().has_keepers()) co_return OkStatus();
   ArchivalAttempt attempt(*cluster, *deletion);
   const Status status = co_await attempt.run();
   *tenant = attempt.deletion.tenant();
@@ -237,7 +239,7 @@ Task<> send_state_check(Cluster* cluster, std::string node_id, uint64_t timeline
 
 bool is_retired(const Cluster& cluster, const std::string& node_id) {
   const catalog::NodePtr record = cluster.node.catalog->find_node(node_id);
-  return !record || (record->is_draining() && !cluster.is_live(node_id));
+  return !record || (record->is_retired() && !cluster.is_live(node_id));
 }
 
 NodeIds list_awaited_nodes(const Cluster& cluster, const Deletion& deletion) {

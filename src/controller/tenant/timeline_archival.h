@@ -5,7 +5,8 @@
 /// Takes a timeline from SEALED to ARCHIVED. archive_assessment.h has the condition.
 namespace baton::controller {
 
-/// Returns whether an operator has given up the node's disk: it is unregistered, or drained and down.
+/// Returns whether an operator has given up the node's disk: it is unregistered, or its drain began while it
+/// was down, and it still is.
 bool is_retired(const Cluster& cluster, const std::string& node_id);
 
 /// Returns the nodes that a SEALED timeline waits for, and none for any other state.

@@ -34,10 +34,11 @@ Task<Status> stop_primary_with_unlogged_relations(Cluster* cluster, proto::Tenan
 
 }  // namespace
 
-Task<> save_unlogged_relations(Cluster* cluster, proto::TenantRecord tenant) {
+Task<Status> save_unlogged_relations(Cluster* cluster, proto::TenantRecord tenant) {
   const Status status = co_await retry_until(
       Clock::now() + kRetryTimeout, std::bind_front(stop_primary_with_unlogged_relations, cluster, tenant));
   if (!status.ok()) spdlog::warn("cannot save the unlogged tables of tenant {}: {}", tenant.name(), status);
+  co_return OkStatus();
 }
 
 }  // namespace baton::controller

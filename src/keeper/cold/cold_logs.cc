@@ -73,17 +73,20 @@ Status ColdLogs::check_warm(TimelineId timeline) {
 }
 
 Status ColdLogs::check_compared(TimelineId timeline) {
-  const Status status = check_warm(timeline);
-  return status.ok() || cold_logs_.at(timeline)->has_finished_survey ? OkStatus() : status;
+  Status status = check_warm(timeline);
+  if (status.ok()) return status;
+  const ColdLogPtr cold_log = cold_logs_.at(timeline);
+  if (cold_log->has_finished_survey && cold_log->has_compared_archive) return OkStatus();
+  spawn(node_.executor, compare_archive(cold_log));
+  return status;
 }
 
 Status ColdLogs::check_readable(const proto::ReadWalRequest& request) {
   const TimelineId timeline(request.timeline());
   Status status = check_warm(timeline);
   if (status.ok() || !request.is_local_only()) return status;
-  if (cold_logs_.at(timeline)->is_released) return OkStatus();
-  return keeper_.find_log(timeline)->acceptor.get_term() == consensus::kFinalTerm ? check_compared(timeline)
-                                                                                  : status;
+  const bool is_sealed = keeper_.find_log(timeline)->acceptor.get_term() == consensus::kFinalTerm;
+  return is_sealed || cold_logs_.at(timeline)->is_released ? check_compared(timeline) : status;
 }
 
 void ColdLogs::release_wal(TimelineId timeline) {
@@ -171,14 +174,15 @@ void ColdLogs::mark_warm(TimelineId timeline, Lsn proven_lsn) {
 
 AwaitedNodes ColdLogs::update_stores(const proto::TenantRecord& tenant) {
   auto& server_ids = *(*file_.mutable_awaited_pageservers())[tenant.timeline()].mutable_ids();
-  for (const proto::ShardPlacement& shard : tenant.shards()) {
-    for (const std::string& server_id : shard.pageservers()) {
-      if (std::ranges::count(server_ids, server_id) > 0) continue;
-      *server_ids.Add() = server_id;
-      has_unsaved_changes_ = true;
-      file_changed_.notify_all();
-    }
-  }
+  const auto add_server = [&](const std::string& server_id) {
+    if (std::ranges::count(server_ids, server_id) > 0) return;
+    *server_ids.Add() = server_id;
+    has_unsaved_changes_ = true;
+    file_changed_.notify_all();
+  };
+  for (const proto::ShardPlacement& shard : tenant.shards())
+    std::ranges::for_each(shard.pageservers(), add_server);
+  std::ranges::for_each(tenant.replaced_pageservers(), add_server);
   AwaitedNodes stores = {kAwaitedObjectStorage};
   // Only an operator unregisters a node.
   std::ranges::copy_if(server_ids, std::inserter(stores, stores.end()),
@@ -280,6 +284,16 @@ Task<> ColdLogs::query_peer(proto::NodeAddress peer, proto::ListWarmLogsRequest 
   }
 }
 
+Task<> ColdLogs::compare_archive(ColdLogPtr cold_log) {
+  if (cold_log->has_compared_archive || std::exchange(cold_log->is_comparing_archive, true)) co_return;
+  const proto::LogState state = make_durable_state(*keeper_.find_log(cold_log->timeline));
+  const StatusOr<bool> is_different = co_await survey_.differs_from_archive(state);
+  cold_log->is_comparing_archive = false;
+  if (is_different.value_or(false))
+    keeper_.record_fork(cold_log->timeline, log_client::estimate_fork_lsn(state, Lsn(state.commit_lsn())));
+  cold_log->has_compared_archive = is_different.ok();
+}
+
 Task<> ColdLogs::run_surveys() {
   while (!survey_queue_.empty()) {
     const ColdLogPtr cold_log = survey_queue_.front();
@@ -297,6 +311,7 @@ Task<> ColdLogs::run_surveys() {
     evaluate_evidence(*cold_log);
     const bool is_final =
         cold_log->verdict.get_kind() == Verdict::kBehind && keeper_.find_log(cold_log->timeline)->is_active();
+    if (is_final) co_await compare_archive(cold_log);
     cold_log->survey_time = Clock::now() + (is_final ? kBehindSurveyDelay : kSurveyRetryDelay);
   }
   --survey_count_;

@@ -23,8 +23,8 @@ class ColdLogs {
   }
   /// Returns Unavailable, with the reason, if the keeper has this log and it is cold.
   Status check_warm(TimelineId timeline);
-  /// Also accepts a cold log that some store has been compared with, because a recovery or a deletion of a
-  /// log that is behind needs its WAL.
+  /// Also accepts a cold log that the stores and the archived WAL have been compared with, because a recovery
+  /// or a deletion of a log that is behind needs its WAL.
   Status check_compared(TimelineId timeline);
   /// Also accepts a page server's read of a log that is sealed or released.
   Status check_readable(const proto::ReadWalRequest& request);
@@ -49,6 +49,8 @@ class ColdLogs {
     /// TimePoint::max() while a survey is queued or running.
     TimePoint survey_time;
     bool has_finished_survey = false;
+    bool is_comparing_archive = false;
+    bool has_compared_archive = false;
     bool is_confirmed = false;
     bool is_released = false;
   };
@@ -67,6 +69,7 @@ class ColdLogs {
   void query_peers();
   void start_surveys();
   Task<> query_peer(proto::NodeAddress peer, proto::ListWarmLogsRequest request);
+  Task<> compare_archive(ColdLogPtr cold_log);
   Task<> run_surveys();
   Task<> run_rounds();
   Task<> save_changes();

@@ -2,7 +2,9 @@
 
 #include "catalog/lineage.h"
 #include "common/crypto.h"
+#include "log_client/wal_archive.h"
 #include "node/catalog_backup_object.h"
+#include "protocol/keeper_peer.pb.h"
 
 namespace baton::keeper {
 namespace {
@@ -10,6 +12,7 @@ namespace {
 constexpr Duration kLocalTimeout = 3s;
 constexpr Duration kObjectStorageTimeout = 15s;
 constexpr Duration kBackupCacheDuration = 10s;
+constexpr uint64_t kComparedWalBytes = 64 * kKiB;
 
 }  // namespace
 
@@ -48,6 +51,32 @@ bool StoreSurvey::is_record_outdated(const proto::TenantRecord& tenant) const {
     return false;
   const proto::CatalogSnapshot header = node_.catalog->get_header();
   return header.catalog_id() == backup_.catalog_id() && !catalog::descends_from(header, backup_);
+}
+
+Task<StatusOr<bool>> StoreSurvey::differs_from_archive(proto::LogState log) {
+  const log_client::WalArchive archive(node_.object_store, TimelineId(log.timeline()));
+  const uint64_t end_lsn = log.commit_lsn();
+  // The keeper may have trimmed the WAL that it has uploaded.
+  const uint64_t min_lsn = std::max(log.start_lsn(), log.uploaded_lsn() < end_lsn ? log.uploaded_lsn() : 0);
+  for (uint64_t lsn = std::max(min_lsn, end_lsn - std::min(end_lsn, kComparedWalBytes)); lsn < end_lsn;) {
+    const StatusOr<std::string> archived_wal =
+        co_await run_blocking(node_.blocking_executor, [&] { return archive.read_from(Lsn(lsn)); });
+    if (absl::IsNotFound(archived_wal.status()) || absl::IsDataLoss(archived_wal.status())) break;
+    CO_RETURN_IF_ERROR(archived_wal.status());
+    proto::FetchWalRequest request;
+    request.set_timeline(log.timeline());
+    request.set_start_lsn(lsn);
+    request.set_max_bytes(kMiB);
+    const auto response = co_await node_.client->call_with_payload<proto::FetchWalReply>(
+        node_.record.node().address(), request, kLocalTimeout);
+    if (absl::IsOutOfRange(response.status())) break;
+    CO_RETURN_IF_ERROR(response.status());
+    const size_t size_bytes = std::min({archived_wal->size(), response->payload.size(), end_lsn - lsn});
+    if (std::string_view(response->payload).substr(0, size_bytes) != archived_wal->substr(0, size_bytes))
+      co_return true;
+    lsn += size_bytes;
+  }
+  co_return false;
 }
 
 Task<Status> StoreSurvey::request_report(std::string server_id, proto::GetStoredEndsRequest request,

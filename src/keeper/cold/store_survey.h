@@ -20,6 +20,10 @@ class StoreSurvey {
   /// `tenant` has ended or has other page servers.
   [[nodiscard]] bool is_record_outdated(const proto::TenantRecord& tenant) const;
 
+  /// Returns whether object storage has other WAL than this keeper just below the commit position of `log`.
+  /// An object names only its last term, which says nothing about a log that ends within or before it.
+  Task<StatusOr<bool>> differs_from_archive(proto::LogState log);
+
  private:
   Task<Status> request_report(std::string server_id, proto::GetStoredEndsRequest request,
                               log_client::StoreReports* reports);

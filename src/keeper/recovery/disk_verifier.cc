@@ -178,7 +178,7 @@ void DiskVerifier::apply_record(const proto::WitnessRecord& record) {
   state.set_storage_identity(storage_identity_);
   state.set_needs_etcd_check(false);
   is_verdict_known_ = true;
-  exclusions_.restore_from_etcd(record.exclusions());
+  exclusions_.restore_exclusions(Witness::kEtcd, record.exclusions());
 
   if (!record.markers().empty()) {
     google::protobuf::Map<std::string, uint64_t> incarnations;
@@ -222,7 +222,7 @@ void DiskVerifier::write_marker() {
   const bool is_marker_due =
       request_time >= next_marker_time_ && consensus::is_marker_behind(published_marker_, *marker);
   const bool removes_other_disks = has_other_disks_in_etcd_ && other_disk_markers_.empty();
-  if (!is_marker_due && !removes_other_disks && !exclusions_.needs_etcd_write()) return;
+  if (!is_marker_due && !removes_other_disks && !exclusions_.needs_write(Witness::kEtcd)) return;
   is_request_running_ = true;
   const proto::WitnessRecord record = make_record(*marker);
   environment_.run_in_background(
@@ -237,7 +237,7 @@ void DiskVerifier::write_marker() {
         const bool is_first = step_ == Step::kWriteFirstMarker;
         if (is_first) step_ = Step::kListTenants;
         if (!is_first) next_marker_time_ = request_time + options_.marker_interval - kTickInterval / 2;
-        exclusions_.handle_etcd_write(record.exclusions());
+        exclusions_.handle_write(Witness::kEtcd, record.exclusions());
         if (is_first || removes_other_disks) handlers_.handle_evidence();
         run_next_step();
       });
@@ -247,7 +247,7 @@ proto::WitnessRecord DiskVerifier::make_record(const proto::DiskMarker& marker) 
   proto::WitnessRecord record;
   record.mutable_markers()->Assign(other_disk_markers_.begin(), other_disk_markers_.end());
   *record.add_markers() = marker;
-  *record.mutable_exclusions() = exclusions_.list_for_etcd();
+  *record.mutable_exclusions() = exclusions_.list_for_witness(Witness::kEtcd);
   return record;
 }
 

@@ -84,6 +84,87 @@ TEST_F(ExclusionTest, CertificateOfReleasedExclusionProvesNothing) {
   EXPECT_THAT(list_awaited_nodes(0), ElementsAre("keeper-2"));
 }
 
+/// Keeper 0 has released its exclusion and committed with keeper 2, but keeper 1 still has the certificate.
+/// Keepers 0 and 2 are down, and etcd is restored to before the release.
+class RestoredEtcdTest : public ExclusionTest {
+ protected:
+  void SetUp() override {
+    ExclusionTest::SetUp();
+    const proto::WitnessRecord old_record = hosts[0].witness_record;
+    old_disk = hosts[0].storage;
+    hosts[1].set_isolated(true);
+    hosts[2].start();
+    ASSERT_TRUE(wait_until_active(2));
+    ASSERT_TRUE(commit_frames(writer, 5));
+    writer.stop();
+    hosts[0].cut_power();
+    hosts[2].kill();
+    hosts[0].witness_record = old_record;
+    hosts[1].set_isolated(false);
+  }
+
+  MemoryStorage old_disk;
+};
+
+TEST_F(RestoredEtcdTest, EmptyDiskAwaitsTheExcludedKeeper) {
+  hosts[0].wipe();
+  // The first process must not copy the exclusion from etcd to the bucket.
+  for (int start_count = 0; start_count < 2; ++start_count) {
+    hosts[0].start();
+    EXPECT_FALSE(wait_until_active(0, 10s));
+    EXPECT_THAT(list_awaited_nodes(0), ElementsAre("keeper-2"));
+  }
+}
+
+TEST_F(RestoredEtcdTest, DiskFromTheSameBackupAwaitsTheExcludedKeeper) {
+  hosts[0].storage = old_disk;
+  hosts[0].start();
+  EXPECT_FALSE(wait_until_active(0, 10s));
+  hosts[2].start();
+  ASSERT_TRUE(wait_until_active(0));
+  expect_no_lost_commit_without(2);
+}
+
+TEST_F(ExclusionTest, RecoveryWithCertificateAwaitsObjectStorage) {
+  cluster.object_store->has_outage = true;
+  hosts[0].cut_power();
+  hosts[0].start();
+  EXPECT_FALSE(wait_until_active(0, 10s));
+  EXPECT_THAT(list_awaited_nodes(0), ElementsAre("keeper-2", kAwaitedObjectStorage));
+  cluster.object_store->has_outage = false;
+  EXPECT_TRUE(wait_until_active(0, 1s));
+}
+
+TEST_F(ExclusionTest, PeersReleaseExclusionWithoutObjectStorage) {
+  cluster.object_store->has_outage = true;
+  hosts[2].start();
+  ASSERT_TRUE(cluster.run_until([&] { return !hosts[2].get_keeper().is_recovering(); }));
+  expect_no_lost_commit_without(1);
+}
+
+TEST_F(RecoveryTest, KeeperThatDiesDuringAnObjectStorageOutageReplacesTheNextDeadOne) {
+  cluster.object_store->has_outage = true;
+  hosts[2].kill();
+  cluster.run_for(3s);
+  hosts[0].start();
+  ASSERT_TRUE(wait_until_active(0));
+  hosts[1].kill();
+  hosts[2].start();
+  EXPECT_TRUE(commit_frames(writer, 1, 1000, 3s));
+}
+
+TEST_F(RecoveryTest, DeadKeeperIsExcludedOnceObjectStorageReturns) {
+  cluster.object_store->has_outage = true;
+  hosts[2].cut_power();
+  cluster.run_for(2s);
+  hosts[0].start();
+  cluster.object_store->has_outage = false;
+  cluster.run_for(3s);
+  hosts[0].wipe();
+  hosts[0].start();
+  EXPECT_TRUE(wait_until_active(0, 500ms));
+}
+
 TEST_F(ExclusionTest, CertificateSurvivesTheAdditionOfALearner) {
   hosts[0].cut_power();
   set_configuration(make_configuration(2, {0, 1, 2}, {}, {3}), {1, 3});

@@ -52,11 +52,11 @@ bool Exclusions::can_exclude_peer(const std::string& peer_id) const {
 }
 
 void Exclusions::exclude_peer(const std::string& peer_id) {
-  Exclusion& exclusion = proposals_[peer_id];
+  Exclusion& exclusion = proposals_[peer_id].exclusion;
   exclusion.set_id(environment_.generate_random_id());
   exclusion.set_owner_id(options_.keeper_id);
   exclusion.set_excluded_id(peer_id);
-  needs_etcd_write_ = true;
+  outdated_witnesses_.insert(Witness::kEtcd);
   handlers_.handle_progress();
 }
 
@@ -77,7 +77,8 @@ void Exclusions::discard_unused_entries() {
       save_phase(exclusion, Exclusion::RELEASING);
   }
   erase_exclusions([&](const Exclusion& exclusion) {
-    return !peer_ids.contains(exclusion.excluded_id()) && progress_.at(exclusion.id()).records.is_in_etcd;
+    return !peer_ids.contains(exclusion.excluded_id()) &&
+           progress_.at(exclusion.id()).records.has_all_witnesses();
   });
   auto& certificates = *state.mutable_certificates();
   const auto unused = std::remove_if(certificates.begin(), certificates.end(), [&](const auto& certificate) {
@@ -88,7 +89,7 @@ void Exclusions::discard_unused_entries() {
   store_.save_state();
 }
 
-void Exclusions::restore_from_etcd(const ExclusionList& listed) {
+void Exclusions::restore_exclusions(Witness witness, const ExclusionList& listed) {
   // An older copy of the disk can have an exclusion that was released since.
   for (Exclusion& exclusion : *store_.get_state().mutable_exclusions()) {
     if (exclusion.phase() == Exclusion::OPEN && !contains_exclusion(listed, exclusion.id()))
@@ -96,34 +97,57 @@ void Exclusions::restore_from_etcd(const ExclusionList& listed) {
   }
   for (const Exclusion& exclusion : listed) {
     if (!progress_.contains(exclusion.id())) add_exclusion(exclusion, Exclusion::RESTORED);
-    progress_[exclusion.id()].is_listed_in_etcd = true;
+    progress_[exclusion.id()].listing_witnesses.insert(witness);
   }
 }
 
-ExclusionList Exclusions::list_for_etcd() const {
+ExclusionList Exclusions::list_for_witness(Witness witness) const {
   ExclusionList listed;
   for (const Exclusion& exclusion : store_.get_state().exclusions()) {
-    if (progress_.at(exclusion.id()).is_listed_in_etcd && !has_durable_phase(exclusion, Exclusion::RELEASING))
+    const Progress& progress = progress_.at(exclusion.id());
+    if (progress.listing_witnesses.contains(witness) && !has_durable_phase(exclusion, Exclusion::RELEASING))
       *listed.Add() = exclusion;
   }
-  for (const auto& [peer_id, exclusion] : proposals_) *listed.Add() = exclusion;
+  const auto first_step =
+      witness == Witness::kBucket ? Proposal::Step::kListInBucket : Proposal::Step::kListInEtcd;
+  for (const auto& [peer_id, proposal] : proposals_) {
+    if (proposal.step >= first_step) *listed.Add() = proposal.exclusion;
+  }
   return listed;
 }
 
-void Exclusions::handle_etcd_write(const ExclusionList& listed) {
-  for (const Exclusion& exclusion : listed) {
-    const auto proposal = proposals_.find(exclusion.excluded_id());
-    if (proposal == proposals_.end() || proposal->second.id() != exclusion.id()) continue;
-    proposals_.erase(proposal);
+bool Exclusions::advance_proposal(Proposal& proposal, Witness witness, const ExclusionList& listed) {
+  using enum Proposal::Step;
+  const bool is_listed = contains_exclusion(listed, proposal.exclusion.id());
+  if (proposal.step == kProbeEtcd && witness == Witness::kEtcd) {
+    proposal.step = kListInBucket;
+    outdated_witnesses_.insert(Witness::kBucket);
+  } else if (proposal.step == kListInBucket && is_listed) {
+    proposal.step = kListInEtcd;
+    outdated_witnesses_.insert(Witness::kEtcd);
+  }
+  return is_listed && witness == Witness::kEtcd;
+}
+
+void Exclusions::handle_write(Witness witness, const ExclusionList& listed) {
+  for (auto entry = proposals_.begin(); entry != proposals_.end();) {
+    if (!advance_proposal(entry->second, witness, listed)) {
+      ++entry;
+      continue;
+    }
+    const Exclusion exclusion = entry->second.exclusion;
+    entry = proposals_.erase(entry);
     spdlog::info("{} is silent, so this keeper excludes it from its quorums", exclusion.excluded_id());
     add_exclusion(exclusion, Exclusion::OPEN);
-    progress_.at(exclusion.id()).is_listed_in_etcd = true;
+    progress_.at(exclusion.id()).listing_witnesses.insert(kWitnesses.begin(), kWitnesses.end());
   }
-  needs_etcd_write_ = !std::ranges::equal(listed, list_for_etcd(), {}, &Exclusion::id, &Exclusion::id);
+  outdated_witnesses_.insert(witness);
+  if (std::ranges::equal(listed, list_for_witness(witness), {}, &Exclusion::id, &Exclusion::id))
+    outdated_witnesses_.erase(witness);
   bool has_new_record = false;
   for (const Exclusion& exclusion : store_.get_state().exclusions()) {
     if (has_durable_phase(exclusion, Exclusion::RELEASING) && !contains_exclusion(listed, exclusion.id()))
-      has_new_record |= !std::exchange(progress_.at(exclusion.id()).records.is_in_etcd, true);
+      has_new_record |= progress_.at(exclusion.id()).records.witnesses.insert(witness).second;
   }
   if (has_new_record) handlers_.handle_progress();
 }
@@ -161,7 +185,7 @@ void Exclusions::handle_reply(const proto::PollPeerRequest& request, const proto
     if (exclusion.phase() == Exclusion::RELEASING && progress != progress_.end())
       has_new_record |= progress->second.records.peer_ids.insert(peer_id).second;
   }
-  needs_etcd_write_ |= proposals_.erase(peer_id) > 0;
+  if (proposals_.erase(peer_id) > 0) outdated_witnesses_.insert(kWitnesses.begin(), kWitnesses.end());
   advance_release(peer_id);
   if (has_new_record) handlers_.handle_progress();
 }
@@ -173,14 +197,14 @@ void Exclusions::advance_release(const std::string& excluded_id) {
     if (exclusion.phase() != Exclusion::RELEASING && !should_delay_release(excluded_id))
       save_phase(exclusion, Exclusion::RELEASING);
     Progress& progress = progress_.at(exclusion.id());
-    has_quorum_change |= progress.records_at_request.is_in_etcd ||
+    has_quorum_change |= progress.records_at_request.has_all_witnesses() ||
                          progress.released_peer_ids != progress.records_at_request.peer_ids;
     progress.released_peer_ids = progress.records_at_request.peer_ids;
   }
   if (!has_quorum_change) return;
   erase_exclusions([&](const Exclusion& exclusion) {
     return exclusion.excluded_id() == excluded_id &&
-           progress_.at(exclusion.id()).records_at_request.is_in_etcd;
+           progress_.at(exclusion.id()).records_at_request.has_all_witnesses();
   });
   handlers_.handle_quorum_change(excluded_id);
 }
@@ -200,7 +224,7 @@ void Exclusions::save_phase(Exclusion& exclusion, Exclusion::Phase phase) {
     const auto current = std::ranges::find(exclusions, exclusion_id, &Exclusion::id);
     if (current == exclusions.end() || current->phase() != phase) return;
     progress_.at(exclusion_id).is_durable = true;
-    needs_etcd_write_ |= phase == Exclusion::RELEASING;
+    if (phase == Exclusion::RELEASING) outdated_witnesses_.insert(kWitnesses.begin(), kWitnesses.end());
     handlers_.handle_progress();
   });
 }

@@ -93,30 +93,40 @@ Verdict LogProver::check_majorities(const Log& log, const consensus::RecoveryAns
   Verdict verdict = answers.check_majorities(is_intact, [](const proto::Exclusion&) { return false; });
   if (verdict.get_kind() != Verdict::kUnknown) return verdict;
 
-  bool awaits_etcd = false;
+  AwaitedNodes awaited_witnesses;
   Verdict certified_verdict = answers.check_majorities(is_intact, [&](const proto::Exclusion& exclusion) {
-    const Verdict::Kind kind = check_exclusion(exclusion).get_kind();
-    awaits_etcd |= kind == Verdict::kUnknown;
-    return kind == Verdict::kCurrent;
+    Verdict listing_verdict = Verdict::make_current();
+    for (const Witness witness : kWitnesses)
+      listing_verdict.merge_verdict(check_exclusion(exclusion, witness));
+    if (listing_verdict.get_kind() == Verdict::kUnknown)
+      awaited_witnesses.merge(AwaitedNodes(listing_verdict.get_awaited_nodes()));
+    return listing_verdict.get_kind() == Verdict::kCurrent;
   });
   // Only one peer learns of this recovery, and another disk of this keeper might ask only the other.
-  if (certified_verdict.get_kind() == Verdict::kCurrent) awaits_etcd = !verifier_.try_forget_other_disks();
-  if (awaits_etcd) certified_verdict.merge_verdict(Verdict::make_unknown({kAwaitedEtcd}));
+  if (certified_verdict.get_kind() == Verdict::kCurrent) {
+    return verifier_.try_forget_other_disks() ? certified_verdict : Verdict::make_unknown({kAwaitedEtcd});
+  }
+  if (!awaited_witnesses.empty()) certified_verdict.merge_verdict(Verdict::make_unknown(awaited_witnesses));
   return certified_verdict;
 }
 
-Verdict LogProver::check_exclusion(const proto::Exclusion& exclusion) {
+Verdict LogProver::check_exclusion(const proto::Exclusion& exclusion, Witness witness) {
+  const bool is_etcd = witness == Witness::kEtcd;
+  Verdict unknown_verdict = Verdict::make_unknown({is_etcd ? kAwaitedEtcd : kAwaitedObjectStorage});
   // Until then, this keeper may not know all of its own exclusions and incarnations.
-  if (!verifier_.has_published_marker()) return Verdict::make_unknown({kAwaitedEtcd});
-  Listing& listing = listings_[exclusion.owner_id()];
+  if (is_etcd ? !verifier_.has_published_marker() : !bucket_witness_.has_read_record())
+    return unknown_verdict;
+  Listing& listing = listings_[{exclusion.owner_id(), witness}];
   const bool is_read = listing.incarnation == get_incarnation();
   if (is_read && listing.exclusion_ids.contains(exclusion.id())) return Verdict::make_current();
   if (environment_.get_time() >= listing.next_read_time) {
     listing.next_read_time = TimePoint::max();
     environment_.run_in_background(
-        WorkKind::kControlPlane,
-        [control_plane = &environment_.get_control_plane(), owner_id = exclusion.owner_id()] {
-          return control_plane->read_witness_record(owner_id);
+        is_etcd ? WorkKind::kControlPlane : WorkKind::kArchiveRead,
+        [is_etcd, control_plane = &environment_.get_control_plane(), bucket = environment_.get_object_store(),
+         owner_id = exclusion.owner_id()] {
+          return is_etcd ? control_plane->read_witness_record(owner_id)
+                         : read_bucket_record(*bucket, owner_id);
         },
         [this, &listing, incarnation = get_incarnation()](const StatusOr<proto::WitnessRecord>& record) {
           listing.next_read_time = environment_.get_time() + kListingInterval;
@@ -128,7 +138,7 @@ Verdict LogProver::check_exclusion(const proto::Exclusion& exclusion) {
           if (listing.exclusion_ids.size() > previous_count) handle_evidence_();
         });
   }
-  return is_read ? Verdict::make_behind() : Verdict::make_unknown({kAwaitedEtcd});
+  return is_read ? Verdict::make_behind() : unknown_verdict;
 }
 
 }  // namespace baton::keeper

@@ -4,12 +4,13 @@
 #include <map>
 #include <optional>
 
+#include "keeper/recovery/bucket_witness.h"
 #include "keeper/recovery/peer_poller.h"
 
 namespace baton::keeper {
 
 /// Decides when an inactive log has the evidence to become active, from its peers' answers, the disk's
-/// witnesses and the exclusions in etcd. No timeout replaces any of that evidence. README.md has the rules.
+/// witnesses and the listed exclusions. No timeout replaces any of that evidence. README.md has the rules.
 class LogProver {
  public:
   /// What the answers so far have established for one log.
@@ -29,13 +30,15 @@ class LogProver {
     kTargetFound,
   };
 
-  /// `handle_evidence` runs after etcd has listed further exclusions.
+  /// `handle_evidence` runs after a witness has listed further exclusions.
   LogProver(const Options& options, Environment& environment, LogStore& store, DiskVerifier& verifier,
-            const PeerPoller& poller, std::function<void()> handle_evidence)
+            const BucketWitness& bucket_witness, const PeerPoller& poller,
+            std::function<void()> handle_evidence)
       : options_(options),
         environment_(environment),
         store_(store),
         verifier_(verifier),
+        bucket_witness_(bucket_witness),
         poller_(poller),
         handle_evidence_(std::move(handle_evidence)) {}
 
@@ -51,7 +54,7 @@ class LogProver {
   }
 
  private:
-  /// What etcd has listed in one keeper's record.
+  /// What a witness has listed in one keeper's record.
   struct Listing {
     /// This keeper's incarnation when the reads began.
     uint64_t incarnation = 0;
@@ -61,18 +64,19 @@ class LogProver {
 
   /// Applies recovery by pairs, with certificates if the answers do not suffice without them.
   Verdict check_majorities(const Log& log, const consensus::RecoveryAnswers& answers);
-  /// Returns kCurrent if etcd has listed the exclusion in this incarnation, and otherwise reads it again.
-  Verdict check_exclusion(const proto::Exclusion& exclusion);
+  /// Returns kCurrent if `witness` has listed `exclusion` in this incarnation, and otherwise reads it again.
+  Verdict check_exclusion(const proto::Exclusion& exclusion, Witness witness);
   [[nodiscard]] uint64_t get_incarnation() const { return store_.get_incarnation(options_.keeper_id); }
 
   const Options& options_;
   Environment& environment_;
   LogStore& store_;
   DiskVerifier& verifier_;
+  const BucketWitness& bucket_witness_;
   const PeerPoller& poller_;
   std::function<void()> handle_evidence_;
-  /// By keeper. Running reads refer to their entries, so the container keeps addresses stable.
-  std::map<std::string, Listing> listings_;
+  /// By keeper and witness. Running reads refer to their entries, so the container keeps addresses stable.
+  std::map<std::pair<std::string, Witness>, Listing> listings_;
 };
 
 }  // namespace baton::keeper

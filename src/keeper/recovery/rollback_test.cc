@@ -21,6 +21,38 @@ TEST_F(RecoveryTest, PeerDetectsOlderCopyThatWitnessMisses) {
   expect_recovery_only_with_both_peers();
 }
 
+/// Recovery by pairs tolerates one undetected older copy, so only a second one shows whether markers work.
+class TwoOlderCopiesTest : public RecoveryTest {
+ protected:
+  /// Rolls keepers 0 and 1 back behind a commit that keeper 2 lacks.
+  void roll_back_majority(const std::function<void()>& interrupt_other_witness) {
+    ASSERT_TRUE(commit_frames(writer, 5));
+    cluster.run_for(1s);
+    interrupt_other_witness();
+    const std::array old_disks{hosts[0].storage, hosts[1].storage};
+    cluster.run_for(2s);
+    commit_and_cut_power({});
+    for (const size_t index : {0, 1}) hosts[index].storage = old_disks[index];
+  }
+
+  void expect_no_active_majority() {
+    for (const size_t index : {0, 1}) hosts[index].start();
+    for (const size_t index : {0, 1}) EXPECT_FALSE(wait_until_active(index, 30s));
+  }
+};
+
+TEST_F(TwoOlderCopiesTest, EtcdAloneDetectsThem) {
+  roll_back_majority([&] { hosts[2].set_isolated(true); });
+  hosts[2].set_isolated(false);
+  expect_no_active_majority();
+}
+
+TEST_F(TwoOlderCopiesTest, PeerAloneDetectsThem) {
+  roll_back_majority([&] { cluster.has_control_plane_outage = true; });
+  cluster.has_control_plane_outage = false;
+  expect_no_active_majority();
+}
+
 TEST_F(RecoveryTest, FileLevelCopyIsDetectedWithoutMarker) {
   roll_back_keeper_behind_commit({});
   hosts[0].storage.identity = "copy";

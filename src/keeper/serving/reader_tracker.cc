@@ -8,7 +8,7 @@ namespace {
 constexpr Duration kLivenessTimeout = 3s;
 constexpr Duration kReplicaExpiry = 60s;
 constexpr Duration kPageServerExpiry = 1h;
-constexpr size_t kMaxReaderCount = 1024;
+constexpr size_t kMaxReaderCount = 4096;
 
 uint32_t get_shard_count(const proto::ReaderProgress& progress) {
   return std::max(progress.shard().count(), 1U);
@@ -22,17 +22,13 @@ uint64_t get_nonzero_minimum(uint64_t left, uint64_t right) {
 uint64_t get_ingested_lsn(const std::vector<const proto::ReaderProgress*>& page_servers) {
   uint32_t shard_count = 1;
   for (const auto* progress : page_servers) shard_count = std::max(shard_count, get_shard_count(*progress));
-  uint64_t slowest_lsn = UINT64_MAX;
-  for (uint32_t index = 0; index < shard_count && slowest_lsn != 0; ++index) {
-    uint64_t fastest_lsn = 0;
+  std::vector<uint64_t> fastest_lsns(shard_count);
+  for (const auto* progress : page_servers) {
     // During a split, a shard of the lower count still covers its children.
-    for (const auto* progress : page_servers) {
-      if (index % get_shard_count(*progress) != progress->shard().index()) continue;
-      fastest_lsn = std::max(fastest_lsn, progress->applied_lsn());
-    }
-    slowest_lsn = std::min(slowest_lsn, fastest_lsn);
+    for (uint32_t index = progress->shard().index(); index < shard_count; index += get_shard_count(*progress))
+      fastest_lsns[index] = std::max(fastest_lsns[index], progress->applied_lsn());
   }
-  return slowest_lsn;
+  return std::ranges::min(fastest_lsns);
 }
 
 bool lacks_report(const Log& log, const std::vector<const proto::ReaderProgress*>& page_servers) {
@@ -47,11 +43,12 @@ bool lacks_report(const Log& log, const std::vector<const proto::ReaderProgress*
 }  // namespace
 
 void ReaderTracker::record_progress(const proto::ReaderProgress& progress, TimePoint now) {
-  if (get_shard_count(progress) > kMaxReaderCount) return;
+  if (get_shard_count(progress) > kMaxReaderCount || progress.shard().index() >= get_shard_count(progress))
+    return;
   std::vector<Reader>& readers = readers_[TimelineId(progress.timeline())];
   auto reader = std::ranges::find_if(readers, [&](const Reader& candidate) {
-    return candidate.progress.reader_id() == progress.reader_id() &&
-           candidate.progress.shard().index() == progress.shard().index();
+    return candidate.progress.shard().index() == progress.shard().index() &&
+           candidate.progress.reader_id() == progress.reader_id();
   });
   if (reader == readers.end()) {
     reader = readers.size() < kMaxReaderCount ? readers.emplace(readers.end())
@@ -66,6 +63,7 @@ proto::LogPressure ReaderTracker::get_pressure(const Log& log, TimePoint now) {
   const auto readers = readers_.find(log.timeline);
   if (readers == readers_.end()) return pressure;
   std::vector<const proto::ReaderProgress*> page_servers;
+  const std::vector<uint64_t> uploaded_lsns = list_uploaded_lsns(readers->second);
   for (Reader& reader : readers->second) {
     const proto::ReaderProgress& progress = reader.progress;
     if (!progress.is_replica() && Lsn(progress.applied_lsn()) >= log.readable_lsn) reader.live_time = now;
@@ -78,8 +76,10 @@ proto::LogPressure ReaderTracker::get_pressure(const Log& log, TimePoint now) {
     }
     // A server that makes no progress could not serve a swap anyway.
     if (progress.is_replica() || now > reader.advance_time + kLivenessTimeout) continue;
-    const uint64_t replay_lsn = find_replay_lsn(readers->second, progress);
-    if (replay_lsn == 0 || (pressure.replay_lsn() != 0 && replay_lsn >= pressure.replay_lsn())) continue;
+    // It continues after its shard's uploaded layers.
+    const uint64_t uploaded_lsn = uploaded_lsns[progress.shard().index()];
+    const uint64_t replay_lsn = std::max(uploaded_lsn, progress.applied_lsn());
+    if (uploaded_lsn == 0 || (pressure.replay_lsn() != 0 && replay_lsn >= pressure.replay_lsn())) continue;
     pressure.set_replay_lsn(replay_lsn);
     pressure.set_slowest_ingested_lsn(progress.applied_lsn());
   }
@@ -87,14 +87,14 @@ proto::LogPressure ReaderTracker::get_pressure(const Log& log, TimePoint now) {
   return pressure;
 }
 
-uint64_t ReaderTracker::find_replay_lsn(const std::vector<Reader>& readers,
-                                        const proto::ReaderProgress& progress) {
-  uint64_t uploaded_lsn = 0;
+std::vector<uint64_t> ReaderTracker::list_uploaded_lsns(const std::vector<Reader>& readers) {
+  std::vector<uint64_t> lsns;
   for (const Reader& reader : readers) {
-    if (reader.progress.shard().index() == progress.shard().index())
-      uploaded_lsn = std::max(uploaded_lsn, reader.progress.uploaded_lsn());
+    const size_t index = reader.progress.shard().index();
+    if (index >= lsns.size()) lsns.resize(get_shard_count(reader.progress));
+    lsns[index] = std::max(lsns[index], reader.progress.uploaded_lsn());
   }
-  return uploaded_lsn == 0 ? 0 : std::max(uploaded_lsn, progress.applied_lsn());
+  return lsns;
 }
 
 Lsn ReaderTracker::get_oldest_replica_lsn(TimelineId timeline, TimePoint now) const {

@@ -36,9 +36,8 @@ class ReaderTracker {
     TimePoint advance_time;
   };
 
-  /// Returns where the page server of `progress` continues after skipping its shard's uploaded layers, or 0
-  /// if no server reports their end.
-  static uint64_t find_replay_lsn(const std::vector<Reader>& readers, const proto::ReaderProgress& progress);
+  /// Returns the end of the uploaded layers by shard index, or 0 where no server reports it.
+  static std::vector<uint64_t> list_uploaded_lsns(const std::vector<Reader>& readers);
 
   TimePoint start_time_;
   absl::btree_map<TimelineId, std::vector<Reader>> readers_;

@@ -18,6 +18,8 @@ namespace {
 
 constexpr uint32_t kIdleSweepCount = 30;
 constexpr uint64_t kStatBlockBytes = 512;
+constexpr uint8_t kMaxHitCount = 3;
+constexpr Duration kRecentEvictionPeriod = 60s;
 
 /// Evictions free a tenth of the cache at once, which amortizes sorting its files, but at most 1 GiB.
 uint64_t get_low_watermark(uint64_t capacity_bytes) {
@@ -58,9 +60,24 @@ void CachedFile::release(uint64_t user) {
   update_flags();
 }
 
+void CachedFile::record_hit(uint64_t offset, uint64_t size_bytes) {
+  HitCounts* counts = hit_counts_;
+  if (counts == nullptr) {
+    auto new_counts = std::make_unique<HitCounts>();
+    if (hit_counts_.compare_exchange_strong(counts, new_counts.get())) counts = new_counts.release();
+  }
+  for (uint64_t extent = offset / kExtentBytes; extent * kExtentBytes < offset + size_bytes; ++extent) {
+    std::atomic<uint8_t>& count = (*counts)[std::min<uint64_t>(extent, counts->size() - 1)];
+    if (const uint8_t value = count.load(std::memory_order_relaxed); value < kMaxHitCount)
+      count.store(value + 1, std::memory_order_relaxed);
+  }
+}
+
 void CachedFile::update_flags() {
   is_obsolete_ = uses_.empty();
   is_history_ = std::ranges::all_of(uses_, [](const auto& use) { return use.second == FileUse::kHistory; });
+  is_reclaimable_ =
+      std::ranges::none_of(uses_, [](const auto& use) { return use.second == FileUse::kCurrent; });
 }
 
 Status DiskCache::load(const absl::flat_hash_set<uint64_t>& referenced_ids) {
@@ -133,7 +150,11 @@ StatusOr<DescriptorPtr> DiskCache::open_with_flags(CachedFile& file, int flags) 
 Status DiskCache::write(CachedFile& file, std::string_view bytes, uint64_t offset, WriteMode mode) {
   ++tick_;
   record_use(file);
-  if (disk_bytes_ + bytes.size() > capacity_bytes_) shrink_to(get_low_watermark(capacity_bytes_));
+  const bool is_on_demand = mode == WriteMode::kOnDemand;
+  if (!is_on_demand) file.is_new_ = true;
+  const auto is_full = [&] { return disk_bytes_ + bytes.size() > capacity_bytes_; };
+  if (is_full()) shrink_to(get_low_watermark(capacity_bytes_), !is_on_demand);
+  if (is_on_demand && is_full()) return absl::ResourceExhaustedError("the disk cache is full");
   Status status = try_write(file, bytes, offset, mode);
   if (!absl::IsResourceExhausted(status)) return status;
   shrink_to(get_low_watermark(disk_bytes_));
@@ -143,20 +164,42 @@ Status DiskCache::write(CachedFile& file, std::string_view bytes, uint64_t offse
 Status DiskCache::try_write(CachedFile& file, std::string_view bytes, uint64_t offset, WriteMode mode) {
   ASSIGN_OR_RETURN(const DescriptorPtr descriptor, open_with_flags(file, O_RDWR | O_CREAT));
   Status status = write_bytes(descriptor->get(), bytes, offset, mode);
-  const std::lock_guard lock(file.mutex_);
-  struct stat attributes{};
-  // The file may have been evicted, or only closed, during the write.
-  const bool is_open = file.descriptor_ == descriptor;
-  if ((is_open ? ::fstat(descriptor->get(), &attributes) : ::stat(get_path(file).c_str(), &attributes)) ==
-      0) {
-    const uint64_t disk_bytes = attributes.st_blocks * kStatBlockBytes;
-    disk_bytes_ += disk_bytes - file.disk_bytes_.exchange(disk_bytes);
-    struct stat written_attributes{};
-    if (::fstat(descriptor->get(), &written_attributes) == 0 &&
-        written_attributes.st_ino == attributes.st_ino)
-      file.contiguous_bytes_ = find_contiguous_bytes(descriptor->get(), disk_bytes);
-  }
+  update_size(file, descriptor->get());
   return status;
+}
+
+void DiskCache::update_size(CachedFile& file, int descriptor) {
+  const std::lock_guard lock(file.size_mutex_);
+  struct stat attributes{};
+  struct stat path_attributes{};
+  // The file may have been evicted since `descriptor` was opened.
+  if (::fstat(descriptor, &attributes) != 0 || ::stat(get_path(file).c_str(), &path_attributes) != 0 ||
+      attributes.st_ino != path_attributes.st_ino) {
+    return;
+  }
+  const uint64_t disk_bytes = attributes.st_blocks * kStatBlockBytes;
+  disk_bytes_ += disk_bytes - file.disk_bytes_.exchange(disk_bytes);
+  file.contiguous_bytes_ = find_contiguous_bytes(descriptor, disk_bytes);
+}
+
+void DiskCache::evict_cold_extents(CachedFile& file) {
+  if (file.is_pinned || file.disk_bytes_ == 0 || file.is_new_.exchange(false)) return;
+  CachedFile::HitCounts* counts = file.hit_counts_;
+  if (counts == nullptr || std::ranges::all_of(*counts, [](const auto& count) { return count == 0; }))
+    return evict(file);
+  const StatusOr<FileDescriptor> descriptor = open_file(get_path(file), O_RDWR);
+  if (!descriptor.ok()) return evict(file);
+  for (size_t begin = 0, extent = 0; extent <= counts->size(); ++extent) {
+    if (extent < counts->size() && (*counts)[extent] == 0) continue;
+    if (begin < extent) {
+      ::fallocate(descriptor->get(), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE,
+                  static_cast<off_t>(begin * CachedFile::kExtentBytes),
+                  static_cast<off_t>((extent - begin) * CachedFile::kExtentBytes));
+    }
+    if (extent < counts->size()) --(*counts)[extent];
+    begin = extent + 1;
+  }
+  update_size(file, descriptor->get());
 }
 
 void DiskCache::evict(CachedFile& file) {
@@ -164,6 +207,7 @@ void DiskCache::evict(CachedFile& file) {
   // Renaming moves the release of the blocks out of the lock that readers take.
   const std::filesystem::path path = directory_ / fmt::format("removed-{:016x}", generate_random_id());
   {
+    const std::lock_guard size_lock(file.size_mutex_);
     const std::lock_guard lock(file.mutex_);
     if (::rename(get_path(file).c_str(), path.c_str()) != 0) ::unlink(get_path(file).c_str());
     file.descriptor_.reset();
@@ -174,7 +218,20 @@ void DiskCache::evict(CachedFile& file) {
 }
 
 bool DiskCache::has_room(uint64_t size_bytes) const {
-  return disk_bytes_ + size_bytes <= get_low_watermark(capacity_bytes_);
+  return disk_bytes_ + size_bytes <= get_low_watermark(capacity_bytes_) + reclaimable_bytes_;
+}
+
+bool DiskCache::has_evicted_recently() const {
+  return Clock::now() < eviction_time_.load() + kRecentEvictionPeriod;
+}
+
+void DiskCache::update_reclaimable_bytes() {
+  const std::lock_guard lock(mutex_);
+  uint64_t size_bytes = 0;
+  for (const auto& [id, file] : files_) {
+    if (file->is_reclaimable_ && !file->is_pinned) size_bytes += file->disk_bytes_;
+  }
+  reclaimable_bytes_ = size_bytes;
 }
 
 std::vector<FilePtr> DiskCache::list_least_recent_first() {
@@ -182,7 +239,7 @@ std::vector<FilePtr> DiskCache::list_least_recent_first() {
   {
     const std::lock_guard lock(mutex_);
     for (const auto& [id, file] : files_) {
-      ranked_files.emplace_back(file->is_obsolete_ || file->is_history_ ? 0 : file->last_use_tick_ + 1, file);
+      ranked_files.emplace_back(file->last_use_tick_, file);
     }
   }
   std::ranges::sort(ranked_files);
@@ -192,16 +249,32 @@ std::vector<FilePtr> DiskCache::list_least_recent_first() {
   return files;
 }
 
-void DiskCache::shrink_to(uint64_t target_bytes) {
+void DiskCache::shrink_to(uint64_t target_bytes, bool should_wait) {
   static auto& evictions =
       metrics::get_counter("baton_pageserver_evicted_bytes_total", "Bytes evicted from the disk cache");
-  const std::lock_guard lock(eviction_mutex_);
-  if (disk_bytes_ <= target_bytes) return;
-  for (const FilePtr& file : list_least_recent_first()) {
-    if (disk_bytes_ <= target_bytes) break;
-    if (!file->is_pinned) evictions.Increment(static_cast<double>(file->disk_bytes_));
-    evict(*file);
+  std::unique_lock lock(eviction_mutex_, std::try_to_lock);
+  if (!lock && should_wait) lock.lock();
+  if (!lock || disk_bytes_ <= target_bytes) return;
+  const auto evict_from = [&](CachedFile& file) {
+    const uint64_t previous_bytes = file.disk_bytes_;
+    file.is_reclaimable_ ? evict(file) : evict_cold_extents(file);
+    evictions.Increment(
+        static_cast<double>(previous_bytes - std::min(previous_bytes, file.disk_bytes_.load())));
+  };
+  std::vector<FilePtr> files = list_least_recent_first();
+  std::erase_if(files, [](const FilePtr& file) { return file->is_pinned || file->disk_bytes_ == 0; });
+  for (const FilePtr& file : files) {
+    if (file->is_reclaimable_ && disk_bytes_ > target_bytes) evict_from(*file);
   }
+  // The subtraction wraps around, so the file after the hand comes first.
+  std::ranges::sort(files, {}, [&](const FilePtr& file) { return file->id - clock_hand_ - 1; });
+  for (size_t step = 0; step < (kMaxHitCount + 2) * files.size() && disk_bytes_ > target_bytes; ++step) {
+    CachedFile& file = *files[step % files.size()];
+    evict_from(file);
+    clock_hand_ = file.id;
+    eviction_time_ = Clock::now();
+  }
+  update_reclaimable_bytes();
 }
 
 void DiskCache::release_unreferenced_files() {
@@ -236,11 +309,17 @@ void DiskCache::close_excess_files() {
   const std::vector<FilePtr> files = list_least_recent_first();
   for (const FilePtr& file : std::views::reverse(files)) {
     if (++file->unused_sweep_count_ > kIdleSweepCount && file->is_history_) evict(*file);
-    const std::lock_guard lock(file->mutex_);
+    std::unique_lock lock(file->mutex_);
     if (file->unused_sweep_count_ > kIdleSweepCount) file->descriptor_.reset();
     if (file->descriptor_ && ++open_file_count > limits_.open_file_count) file->descriptor_.reset();
-    if (file->index_) index_bytes += file->index_->get_memory_bytes();
-    if (index_bytes > limits_.index_bytes) file->index_.reset();
+    IndexPtr index = file->index_;
+    lock.unlock();
+    if (!index) continue;
+    // The other half is for summaries, which cover 20 times as much data per byte.
+    if (!index->is_summary() && index_bytes + index->get_memory_bytes() > limits_.index_bytes / 2)
+      set_index(*file, index = std::make_shared<LayerIndex>(index->make_summary(file->id)));
+    index_bytes += index->get_memory_bytes();
+    if (index_bytes > limits_.index_bytes) set_index(*file, nullptr);
   }
 }
 
@@ -250,6 +329,7 @@ void DiskCache::sweep() {
   ++tick_;
   release_unreferenced_files();
   close_excess_files();
+  update_reclaimable_bytes();
   std::error_code error;
   const auto space = std::filesystem::space(directory_, error);
   if (!error) {

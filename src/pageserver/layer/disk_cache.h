@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
 
+#include <array>
 #include <atomic>
 #include <filesystem>
 #include <memory>
@@ -19,6 +20,8 @@ using IndexPtr = std::shared_ptr<const LayerIndex>;
 
 enum class FileUse {
   kCurrent,
+  /// A pending base run has the file's pages, so it is evicted when the cache needs room.
+  kSuperseded,
   /// Only reads of old positions need the file, so it is evicted when they stop.
   kHistory,
 };
@@ -37,14 +40,18 @@ enum class WriteMode {
 class CachedFile {
  public:
   explicit CachedFile(uint64_t layer_id) : id(layer_id) {}
+  CachedFile(const CachedFile&) = delete;
+  ~CachedFile() { delete hit_counts_.load(); }
 
   /// Records that shard `user` has the file among its runs, whether or not it stays attached.
   void set_use(uint64_t user, FileUse use);
   /// Ends that use. A file without users is removed once nothing refers to it.
   void release(uint64_t user);
   void discard_if_unused() { release(0); }
+  /// Protects a byte range from the next pass of the eviction.
+  void record_hit(uint64_t offset, uint64_t size_bytes);
 
-  [[nodiscard]] bool is_obsolete() const { return is_obsolete_; }
+  [[nodiscard]] bool is_reclaimable() const { return is_reclaimable_; }
   [[nodiscard]] uint64_t get_disk_bytes() const { return disk_bytes_; }
   /// Returns the size of the file's first part that has no hole.
   [[nodiscard]] uint64_t get_contiguous_bytes() const { return contiguous_bytes_; }
@@ -56,12 +63,25 @@ class CachedFile {
  private:
   friend class DiskCache;
 
+  /// The unit of eviction.
+  static constexpr uint64_t kExtentBytes = 64 * kKiB;
+  /// By extent. The last element stands for the rest of the file.
+  using HitCounts = std::array<std::atomic<uint8_t>, 1024>;
+
   void update_flags();
 
+  /// Allocated at the first hit.
+  std::atomic<HitCounts*> hit_counts_ = nullptr;
+  /// Written as a whole since the eviction's last pass.
+  std::atomic<bool> is_new_ = false;
+  /// Serializes the updates of `disk_bytes_`, which wait for the file system. Locked before `mutex_`.
+  std::mutex size_mutex_;
   std::shared_mutex mutex_;
   absl::flat_hash_map<uint64_t, FileUse> uses_;
   std::atomic<bool> is_obsolete_ = false;
   std::atomic<bool> is_history_ = false;
+  /// No use is kCurrent.
+  std::atomic<bool> is_reclaimable_ = false;
   DescriptorPtr descriptor_;
   IndexPtr index_;
   std::atomic<uint64_t> disk_bytes_ = 0;
@@ -81,8 +101,8 @@ struct DiskCacheLimits {
   size_t open_file_count = 4096;
 };
 
-/// The layer files of all timelines on this node's disk, with their descriptors and indexes. Evicts
-/// whole files, least recently used first. Thread-safe.
+/// The layer files of all timelines on this node's disk, with their descriptors and indexes. Evicts the
+/// files that no current run needs, then extents by the CLOCK algorithm. Thread-safe.
 class DiskCache {
  public:
   DiskCache(std::filesystem::path directory, DiskCacheLimits limits)
@@ -108,8 +128,9 @@ class DiskCache {
   /// Removes the local copy unless it is pinned.
   void evict(CachedFile& file);
 
-  /// Returns whether `size_bytes` more fit without an eviction.
+  /// Returns whether `size_bytes` more fit without evicting a current file.
   [[nodiscard]] bool has_room(uint64_t size_bytes) const;
+  [[nodiscard]] bool has_evicted_recently() const;
   /// The file system's available space at the last sweep.
   [[nodiscard]] uint64_t get_available_bytes() const { return available_bytes_; }
   [[nodiscard]] uint64_t get_disk_bytes() const { return disk_bytes_; }
@@ -124,18 +145,28 @@ class DiskCache {
   void record_use(CachedFile& file);
   Status try_write(CachedFile& file, std::string_view bytes, uint64_t offset, WriteMode mode);
   std::vector<FilePtr> list_least_recent_first();
-  void shrink_to(uint64_t target_bytes);
+  void update_reclaimable_bytes();
+  void update_size(CachedFile& file, int descriptor);
+  /// Removes the extents without a hit, and decrements the others' counts.
+  void evict_cold_extents(CachedFile& file);
+  /// Without `should_wait`, returns at once if another thread is evicting.
+  void shrink_to(uint64_t target_bytes, bool should_wait = true);
   void release_unreferenced_files();
   void close_excess_files();
 
   std::filesystem::path directory_;
   DiskCacheLimits limits_;
   std::atomic<uint64_t> disk_bytes_ = 0;
+  /// The size of the reclaimable files at the last sweep or eviction.
+  std::atomic<uint64_t> reclaimable_bytes_ = 0;
   /// The size limit, lowered while the file system is nearly full.
   std::atomic<uint64_t> capacity_bytes_ = limits_.disk_bytes;
   std::atomic<uint64_t> available_bytes_ = UINT64_MAX;
   std::atomic<uint64_t> tick_ = 1;
+  std::atomic<TimePoint> eviction_time_{TimePoint::min()};
   std::mutex eviction_mutex_;
+  /// The id of the file that the eviction visited last.
+  uint64_t clock_hand_ = 0;
   std::mutex mutex_;
   absl::flat_hash_map<uint64_t, FilePtr> files_;
 };

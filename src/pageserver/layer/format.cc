@@ -14,6 +14,7 @@ constexpr uint32_t kLayerFormatVersion = 2;
 constexpr size_t kFilterBitsPerKey = 12;
 constexpr size_t kMaxLz4Ratio = 255;
 constexpr int kFilterProbeCount = 5;
+constexpr size_t kSegmentEntryCount = 64;
 
 struct Footer {
   uint32_t block_count = 0;
@@ -95,6 +96,33 @@ StatusOr<LayerIndex> LayerIndex::decode(const proto::LayerInfo& info, std::strin
       index.get_offset(index.blocks_.size()) > info.index_offset()) {
     return make_error(StatusCode::kDataLoss, "the index of layer {:016x} is malformed", info.id());
   }
+  return index;
+}
+
+LayerIndex LayerIndex::make_summary(uint64_t layer_id) const {
+  LayerIndex summary;
+  summary.is_summary_ = true;
+  summary.filter_ = filter_;
+  for (size_t begin = 0; begin < blocks_.size(); begin += kSegmentEntryCount) {
+    const auto segment =
+        std::span(blocks_).subspan(begin, std::min(kSegmentEntryCount, blocks_.size() - begin));
+    BlockEntry& entry = summary.blocks_.emplace_back(segment.back());
+    entry.raw_bytes = segment.size_bytes();
+    entry.crc =
+        compute_layer_crc(layer_id, {reinterpret_cast<const char*>(segment.data()), segment.size_bytes()});
+  }
+  return summary;
+}
+
+LayerRange LayerIndex::get_segment_range(const proto::LayerInfo& info, size_t segment) const {
+  return {info.index_offset() + segment * kSegmentEntryCount * sizeof(BlockEntry), blocks_[segment].raw_bytes,
+          blocks_[segment].crc};
+}
+
+LayerIndex LayerIndex::decode_segment(size_t segment, std::string_view bytes) const {
+  LayerIndex index;
+  index.first_offset_ = get_offset(segment);
+  index.blocks_ = consume_array<BlockEntry>(bytes, bytes.size() / sizeof(BlockEntry));
   return index;
 }
 

@@ -30,6 +30,11 @@ inline bool is_page_key(const PageKey& key) {
   return key.kind != KeyKind::kRelationSize && key.kind != kSnapshotKey.kind;
 }
 inline bool is_relation_page_key(const PageKey& key) { return key.kind <= KeyKind::kInitFork; }
+/// Returns the first page of the fork whose sparse growth `growth_key` names.
+inline PageKey get_grown_fork(PageKey growth_key) {
+  growth_key.kind = static_cast<KeyKind>(std::exchange(growth_key.block, 0) & ~wal::kSparseGrowthFlag);
+  return growth_key;
+}
 inline bool is_stored_by_shard(const PageKey& key, ShardId shard) {
   return shard.count == 1 || key.kind == kSnapshotKey.kind || shard.stores_key(key);
 }
@@ -51,12 +56,38 @@ struct BlockEntry {
 };
 static_assert(sizeof(BlockEntry) == 40);
 
-/// The in-memory form of a file's block index and key filter. Immutable.
+/// The checksum of a block or an index, which differs between files.
+uint32_t compute_layer_crc(uint64_t layer_id, std::string_view bytes);
+
+/// A part of a file that has a checksum: a block, the index, or a segment of the index.
+struct LayerRange {
+  [[nodiscard]] bool matches_bytes(uint64_t layer_id, std::string_view bytes) const {
+    return compute_layer_crc(layer_id, bytes) == crc;
+  }
+
+  uint64_t offset = 0;
+  uint64_t size_bytes = 0;
+  uint32_t crc = 0;
+};
+
+inline LayerRange get_index_range(const proto::LayerInfo& info) {
+  return {info.index_offset(), info.size_bytes() - info.index_offset(), info.index_crc()};
+}
+
+/// The in-memory form of a file's block index and key filter. A summary has one entry per segment of the
+/// block index, and readers fetch the segment that they need from the file. Immutable.
 class LayerIndex {
  public:
   /// `bytes` is the file from `info.index_offset` on. Returns DataLoss if it is damaged.
   static StatusOr<LayerIndex> decode(const proto::LayerInfo& info, std::string_view bytes);
   static std::string encode(std::span<const BlockEntry> blocks, std::span<const uint64_t> key_hashes);
+
+  [[nodiscard]] LayerIndex make_summary(uint64_t layer_id) const;
+  [[nodiscard]] bool is_summary() const { return is_summary_; }
+  /// Only for a summary, whose find_block and get_block_count refer to segments.
+  [[nodiscard]] LayerRange get_segment_range(const proto::LayerInfo& info, size_t segment) const;
+  /// Returns an index of the segment's blocks, without a key filter. `bytes` have passed their checksum.
+  [[nodiscard]] LayerIndex decode_segment(size_t segment, std::string_view bytes) const;
 
   /// False positives: about 1%.
   [[nodiscard]] bool may_contain(uint64_t key_hash) const;
@@ -66,10 +97,13 @@ class LayerIndex {
   [[nodiscard]] size_t get_block_count() const { return blocks_.size(); }
   [[nodiscard]] const BlockEntry& get_block(size_t index) const { return blocks_[index]; }
   [[nodiscard]] uint64_t get_offset(size_t index) const {
-    return index == 0 ? 0 : blocks_[index - 1].end_offset;
+    return index == 0 ? first_offset_ : blocks_[index - 1].end_offset;
   }
   [[nodiscard]] uint64_t get_stored_bytes(size_t index) const {
     return blocks_[index].end_offset - get_offset(index);
+  }
+  [[nodiscard]] LayerRange get_block_range(size_t index) const {
+    return {get_offset(index), get_stored_bytes(index), blocks_[index].crc};
   }
   [[nodiscard]] uint64_t get_memory_bytes() const {
     return blocks_.size() * sizeof(BlockEntry) + filter_.size() * sizeof(uint64_t);
@@ -78,10 +112,9 @@ class LayerIndex {
  private:
   std::vector<BlockEntry> blocks_;
   std::vector<uint64_t> filter_;
+  uint64_t first_offset_ = 0;
+  bool is_summary_ = false;
 };
-
-/// The checksum of a block or an index, which differs between files.
-uint32_t compute_layer_crc(uint64_t layer_id, std::string_view bytes);
 
 /// Verifies and decompresses a block. The result is a view of `buffer`, which only ever grows.
 /// Returns DataLoss if the block is damaged.

@@ -1,8 +1,6 @@
 #include "pageserver/layer/layer_store.h"
 
 #include <absl/cleanup/cleanup.h>
-#include <sys/mman.h>
-#include <sys/stat.h>
 #include <sys/uio.h>
 #include <unistd.h>
 
@@ -17,12 +15,13 @@ namespace {
 
 constexpr uint64_t kBulkDownloadBytes = 4 * kMiB;
 constexpr uint64_t kMaxPacedSeconds = 4;
+/// While the cache has room and few downloads run, each is extended to an aligned chunk.
+constexpr uint64_t kChunkBytes = 256 * kKiB;
+constexpr size_t kMaxChunkDownloadCount = 32;
 /// Covers a block of ordinary size that starts at the end of a chunk.
 constexpr uint64_t kChunkOverlapBytes = 16 * kKiB;
 /// LayerStore::is_downloaded sees only holes of whole file system blocks, so none may be written in part.
 constexpr uint64_t kFileSystemBlockBytes = 4 * kKiB;
-constexpr uint64_t kChunkBufferBytes = 32 * kMiB;
-constexpr uint64_t kMaxRememberedChunkCount = 500'000;
 constexpr const char* kLostLayerPayload = "baton/local-layer-lost";
 
 Status make_lost_layer_error(const Layer& layer, const Status& cause) {
@@ -33,6 +32,12 @@ Status make_lost_layer_error(const Layer& layer, const Status& cause) {
                  layer.info.id(), cause);
   status.SetPayload(kLostLayerPayload, absl::Cord());
   return status;
+}
+
+Status make_damage_error(const Layer& layer, const LayerRange& range) {
+  return make_error(StatusCode::kDataLoss,
+                    "layer {:016x} is damaged: {} bytes at offset={} fail their checksum", layer.info.id(),
+                    range.size_bytes, range.offset);
 }
 
 uint64_t get_transfer_rate(const Layer& layer, uint64_t rate_bytes) {
@@ -57,19 +62,6 @@ Status verify_layer(const proto::LayerInfo& info, std::string_view content) {
 
 bool is_local_layer_lost(const Status& status) { return status.GetPayload(kLostLayerPayload).has_value(); }
 
-LayerStore::LayerStore(DiskCache& cache, std::shared_ptr<object_store::ObjectStore> objects)
-    : cache_(cache),
-      objects_(std::move(objects)),
-      chunks_(kChunkBufferBytes,
-              std::min(cache.get_limits().disk_bytes / kChunkBytes, kMaxRememberedChunkCount)) {}
-
-void LayerStore::cache_chunk(const Layer& layer, uint64_t offset, const ChunkBuffer::ChunkPtr& chunk) {
-  if (!cache_.has_room(chunk->size()) && !chunks_.add_chunk({layer.info.id(), offset}, chunk)) return;
-  // On a full disk the chunk stays in memory.
-  if (!cache_.write(*layer.file, *chunk, offset, WriteMode::kOnDemand).ok())
-    chunks_.add_chunk({layer.info.id(), offset}, chunk);
-}
-
 Status LayerStore::read_local(const Layer& layer, uint64_t offset, std::span<char> output, IoMode mode) {
   if (mode != IoMode::kNonBlocking) {
     ASSIGN_OR_RETURN(const DescriptorPtr descriptor, cache_.open_descriptor(*layer.file));
@@ -85,6 +77,9 @@ Status LayerStore::read_local(const Layer& layer, uint64_t offset, std::span<cha
 StatusOr<std::string> LayerStore::read_remote(const Layer& layer, uint64_t offset, uint64_t size_bytes) {
   static auto& downloaded_bytes =
       metrics::get_counter("baton_pageserver_downloaded_bytes_total", "Layer bytes read from object storage");
+  static auto& downloads =
+      metrics::get_counter("baton_pageserver_downloads_total", "Object requests for layer bytes");
+  downloads.Increment();
   auto object = objects_->get(layer.info.object_key(), object_store::ByteRange{offset, size_bytes});
   if (absl::IsOutOfRange(object.status())) return make_error(StatusCode::kDataLoss, "{}", object.status());
   RETURN_IF_ERROR(object.status());
@@ -92,70 +87,73 @@ StatusOr<std::string> LayerStore::read_remote(const Layer& layer, uint64_t offse
   return std::move(object->content);
 }
 
-template <class Decode>
-std::invoke_result_t<Decode, std::string_view> LayerStore::read_range(const Layer& layer, uint64_t offset,
-                                                                      uint64_t size_bytes, IoMode mode,
-                                                                      Decode decode) {
-  using Result = std::invoke_result_t<Decode, std::string_view>;
-  const uint64_t begin = offset - offset % kChunkBytes;
-  const ChunkBuffer::ChunkId download{layer.info.id(), begin};
-  const auto read_file = [&]() -> Result {
-    thread_local std::string stored;
-    if (stored.size() < size_bytes) stored.resize(size_bytes);
-    RETURN_IF_ERROR(read_local(layer, offset, {stored.data(), size_bytes}, mode));
-    return decode({stored.data(), size_bytes});
-  };
-  const auto read_cached = [&]() -> Result {
-    const bool may_be_buffered = layer.is_uploaded() && !is_downloaded(layer);
-    const ChunkBuffer::ChunkPtr chunk = may_be_buffered ? chunks_.find_chunk(download) : nullptr;
-    if (chunk && offset + size_bytes <= begin + chunk->size())
-      return decode(std::string_view(*chunk).substr(offset - begin, size_bytes));
-    return may_be_buffered && layer.file->get_disk_bytes() == 0 ? make_miss() : read_file();
-  };
-  Result result = read_cached();
-  if (result.ok()) return result;
-  if (mode == IoMode::kNonBlocking) return make_miss();
-  if (!layer.is_uploaded()) return make_lost_layer_error(layer, result.status());
-  if (mode == IoMode::kLocal) return make_miss();
-
-  const uint64_t min_end = boost::alignment::align_up(offset + size_bytes, kFileSystemBlockBytes);
-  const uint64_t end =
-      std::min(std::max(min_end, begin + kChunkBytes + kChunkOverlapBytes), layer.info.size_bytes());
-  {
-    std::unique_lock lock(mutex_);
-    download_finished_.wait(lock, [&] { return running_downloads_.insert(download).second; });
+StatusOr<std::string_view> LayerStore::read_range(const Layer& layer, const LayerRange& range, IoMode mode) {
+  thread_local std::string buffer;
+  if (buffer.size() < range.size_bytes) buffer.resize(range.size_bytes);
+  const std::span<char> output(buffer.data(), range.size_bytes);
+  const std::string_view bytes(buffer.data(), range.size_bytes);
+  const Status status = is_absent(layer) ? make_miss() : read_local(layer, range.offset, output, mode);
+  if (status.ok() && range.matches_bytes(layer.info.id(), bytes)) {
+    layer.file->record_hit(range.offset, range.size_bytes);
+    return bytes;
   }
+  if (mode == IoMode::kNonBlocking) return make_miss();
+  if (!layer.is_uploaded())
+    return make_lost_layer_error(layer, status.ok() ? make_damage_error(layer, range) : status);
+  if (mode == IoMode::kLocal) return make_miss();
+  RETURN_IF_ERROR(fetch_ranges(layer, {&range, 1}, output));
+  return bytes;
+}
+
+Status LayerStore::fetch_ranges(const Layer& layer, std::span<const LayerRange> ranges,
+                                std::span<char> output) {
+  const uint64_t offset = ranges.front().offset;
+  const auto verify_output = [&] {
+    for (const LayerRange& range : ranges) {
+      if (!range.matches_bytes(layer.info.id(), {output.data() + (range.offset - offset), range.size_bytes}))
+        return make_damage_error(layer, range);
+    }
+    return OkStatus();
+  };
+  std::unique_lock lock(mutex_);
+  const bool has_room = cache_.has_room(2 * kChunkBytes) && !cache_.has_evicted_recently();
+  const bool is_chunk = has_room && running_downloads_.size() < kMaxChunkDownloadCount;
+  const uint64_t unit_bytes = is_chunk ? kChunkBytes : kFileSystemBlockBytes;
+  const uint64_t begin = offset - offset % unit_bytes;
+  const uint64_t end =
+      std::min(std::max(boost::alignment::align_up(offset + output.size(), kFileSystemBlockBytes),
+                        is_chunk ? begin + kChunkBytes + kChunkOverlapBytes : 0),
+               layer.info.size_bytes());
+  const std::pair download(layer.info.id(), begin);
+  download_finished_.wait(lock, [&] { return running_downloads_.insert(download).second; });
+  const bool should_cache = has_room || admission_filter_.record_download(download);
+  lock.unlock();
   const absl::Cleanup finish_download = [&] {
-    const std::lock_guard lock(mutex_);
+    lock.lock();
     running_downloads_.erase(download);
     download_finished_.notify_all();
   };
-  if (result = read_cached(); result.ok()) return result;
-  ASSIGN_OR_RETURN(std::string chunk, read_remote(layer, begin, end - begin));
-  result = decode(std::string_view(chunk).substr(offset - begin, size_bytes));
-  if (!result.ok()) return add_context(result.status(), "object " + layer.info.object_key());
-  cache_chunk(layer, begin, std::make_shared<const std::string>(std::move(chunk)));
-  return result;
+  // Another thread may have downloaded them meanwhile.
+  if (!is_absent(layer) && read_local(layer, offset, output, IoMode::kLocal).ok() && verify_output().ok())
+    return OkStatus();
+  ASSIGN_OR_RETURN(const std::string bytes, read_remote(layer, begin, end - begin));
+  copy_bytes(output.data(), std::string_view(bytes).substr(offset - begin, output.size()));
+  RETURN_IF_ERROR(add_context(verify_output(), "object " + layer.info.object_key()));
+  if (should_cache) cache_.write(*layer.file, bytes, begin, WriteMode::kOnDemand).IgnoreError();
+  return OkStatus();
 }
 
 StatusOr<IndexPtr> LayerStore::get_index(const Layer& layer, IoMode mode) {
-  if (IndexPtr index = cache_.find_index(*layer.file)) return index;
-  if (mode == IoMode::kNonBlocking) return make_miss();
-  const uint64_t offset = layer.info.index_offset();
-  ASSIGN_OR_RETURN(LayerIndex decoded_index,
-                   read_range(layer, offset, layer.info.size_bytes() - offset, mode,
-                              [&](std::string_view bytes) { return LayerIndex::decode(layer.info, bytes); }));
+  if (IndexPtr index = cache_.find_index(*layer.file); index && !index->is_summary()) return index;
+  ASSIGN_OR_RETURN(const std::string_view bytes, read_range(layer, get_index_range(layer.info), mode));
+  return load_index(layer, bytes);
+}
+
+StatusOr<IndexPtr> LayerStore::load_index(const Layer& layer, std::string_view bytes) {
+  ASSIGN_OR_RETURN(LayerIndex decoded_index, LayerIndex::decode(layer.info, bytes));
   IndexPtr index = std::make_shared<LayerIndex>(std::move(decoded_index));
   cache_.set_index(*layer.file, index);
   return index;
-}
-
-StatusOr<std::string_view> LayerStore::read_block(const Layer& layer, const LayerIndex& index,
-                                                  size_t block_index, IoMode mode, std::string& buffer) {
-  return read_range(layer, index.get_offset(block_index), index.get_stored_bytes(block_index), mode,
-                    [&](std::string_view stored) {
-                      return decode_block(layer.info.id(), index.get_block(block_index), stored, buffer);
-                    });
 }
 
 Status LayerStore::download_range(const Layer& layer, uint64_t offset, uint64_t size_bytes, WriteMode mode) {
@@ -164,6 +162,19 @@ Status LayerStore::download_range(const Layer& layer, uint64_t offset, uint64_t 
                                 layer.info.size_bytes());
   ASSIGN_OR_RETURN(const std::string bytes, read_remote(layer, begin, end - begin));
   return cache_.write(*layer.file, bytes, begin, mode);
+}
+
+Status LayerStore::retain_range(const Layer& layer, uint64_t offset, uint64_t size_bytes) {
+  layer.file->record_hit(offset, size_bytes);
+  const StatusOr<DescriptorPtr> descriptor = cache_.open_descriptor(*layer.file);
+  if (descriptor.ok() && ::lseek((*descriptor)->get(), static_cast<off_t>(offset), SEEK_HOLE) >=
+                             static_cast<off_t>(offset + size_bytes)) {
+    return OkStatus();
+  }
+  const Status status = download_range(layer, offset, size_bytes, WriteMode::kOnDemand);
+  // The cache refuses the write while another thread is evicting.
+  return absl::IsResourceExhausted(status) ? download_range(layer, offset, size_bytes, WriteMode::kBackground)
+                                           : status;
 }
 
 Status LayerStore::download(const Layer& layer, WriteMode mode, uint64_t rate_bytes) {
@@ -183,20 +194,13 @@ StatusOr<LayerPtr> LayerStore::upload(const Layer& layer, const std::string& obj
       metrics::get_counter("baton_pageserver_uploaded_bytes_total", "Layer bytes written to object storage");
   const auto descriptor = cache_.open_descriptor(*layer.file);
   if (!descriptor.ok()) return make_lost_layer_error(layer, descriptor.status());
+  // A mapping of the file would turn a read error into SIGBUS.
   const size_t size_bytes = layer.info.size_bytes();
-  struct stat attributes{};
-  if (::fstat((*descriptor)->get(), &attributes) != 0 ||
-      attributes.st_size != static_cast<off_t>(size_bytes)) {
-    return make_lost_layer_error(layer, make_error(StatusCode::kDataLoss, "its size is not {}", size_bytes));
-  }
-  // A mapping avoids the first touch of a file-sized buffer.
-  void* mapping = ::mmap(nullptr, size_bytes, PROT_READ, MAP_SHARED | MAP_POPULATE, (*descriptor)->get(), 0);
-  if (mapping == MAP_FAILED) return make_errno_error(errno, "cannot map a layer file");
-  const absl::Cleanup unmap = [&] { ::munmap(mapping, size_bytes); };
-  const std::string_view content(static_cast<const char*>(mapping), size_bytes);
-  if (const Status status = verify_layer(layer.info, content); !status.ok()) {
-    return make_lost_layer_error(layer, status);
-  }
+  const auto buffer = std::make_unique_for_overwrite<char[]>(size_bytes);
+  const std::string_view content(buffer.get(), size_bytes);
+  Status status = read_at((*descriptor)->get(), {buffer.get(), size_bytes}, 0);
+  if (status.ok()) status = verify_layer(layer.info, content);
+  if (!status.ok()) return make_lost_layer_error(layer, status);
   RETURN_IF_ERROR(objects_->put_paced(object_key, content, get_transfer_rate(layer, rate_bytes)));
   uploaded_bytes.Increment(static_cast<double>(size_bytes));
   auto uploaded_layer = std::make_shared<Layer>(layer);

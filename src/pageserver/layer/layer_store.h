@@ -6,7 +6,7 @@
 #include <string>
 
 #include "object_store/object_store.h"
-#include "pageserver/layer/chunk_buffer.h"
+#include "pageserver/layer/admission_filter.h"
 #include "pageserver/layer/run.h"
 
 namespace baton::pageserver {
@@ -32,15 +32,17 @@ bool is_local_layer_lost(const Status& status);
 /// checksum. A damaged local copy is a miss; a damaged object is DataLoss. Thread-safe.
 class LayerStore {
  public:
-  /// The unit of downloads on demand. A chunk has the blocks that start in it.
-  static constexpr uint64_t kChunkBytes = 256 * kKiB;
+  LayerStore(DiskCache& cache, std::shared_ptr<object_store::ObjectStore> objects)
+      : cache_(cache), objects_(std::move(objects)), admission_filter_(cache.get_limits().disk_bytes) {}
 
-  LayerStore(DiskCache& cache, std::shared_ptr<object_store::ObjectStore> objects);
-
+  /// Never returns a summary.
   StatusOr<IndexPtr> get_index(const Layer& layer, IoMode mode);
-  /// Returns the decoded block as a view of `buffer`.
-  StatusOr<std::string_view> read_block(const Layer& layer, const LayerIndex& index, size_t block_index,
-                                        IoMode mode, std::string& buffer);
+  /// Decodes and caches the index whose range has `bytes`.
+  StatusOr<IndexPtr> load_index(const Layer& layer, std::string_view bytes);
+  /// The result is valid until this thread's next call.
+  StatusOr<std::string_view> read_range(const Layer& layer, const LayerRange& range, IoMode mode);
+  /// Downloads `ranges`, which ascend, with one request, and may cache them. `output` spans all of them.
+  Status fetch_ranges(const Layer& layer, std::span<const LayerRange> ranges, std::span<char> output);
 
   /// Reads unverified bytes from the local copy.
   Status read_local(const Layer& layer, uint64_t offset, std::span<char> output, IoMode mode);
@@ -49,10 +51,15 @@ class LayerStore {
 
   /// Copies the file system blocks of a byte range into the cache.
   Status download_range(const Layer& layer, uint64_t offset, uint64_t size_bytes, WriteMode mode);
+  /// Downloads a byte range unless the cache has it, and counts that as a hit.
+  Status retain_range(const Layer& layer, uint64_t offset, uint64_t size_bytes);
   /// Copies the whole layer into the cache. `rate_bytes` is as in `upload`.
   Status download(const Layer& layer, WriteMode mode, uint64_t rate_bytes = 0);
   [[nodiscard]] static bool is_downloaded(const Layer& layer) {
     return layer.file->get_contiguous_bytes() >= layer.info.size_bytes();
+  }
+  [[nodiscard]] static bool is_absent(const Layer& layer) {
+    return layer.is_uploaded() && layer.file->get_disk_bytes() == 0;
   }
 
   /// Verifies the local file, stores it as `object_key` and returns the layer with that key. The file
@@ -65,18 +72,13 @@ class LayerStore {
   [[nodiscard]] object_store::ObjectStore& get_objects() const { return *objects_; }
 
  private:
-  /// Returns `decode(bytes)` for a byte range, from the first source whose bytes it accepts.
-  template <class Decode>
-  std::invoke_result_t<Decode, std::string_view> read_range(const Layer& layer, uint64_t offset,
-                                                            uint64_t size_bytes, IoMode mode, Decode decode);
-  void cache_chunk(const Layer& layer, uint64_t offset, const ChunkBuffer::ChunkPtr& chunk);
-
   DiskCache& cache_;
   std::shared_ptr<object_store::ObjectStore> objects_;
   std::mutex mutex_;
   std::condition_variable download_finished_;
-  absl::flat_hash_set<ChunkBuffer::ChunkId> running_downloads_;
-  ChunkBuffer chunks_;
+  /// Layer ids and offsets.
+  absl::flat_hash_set<std::pair<uint64_t, uint64_t>> running_downloads_;
+  AdmissionFilter admission_filter_;
 };
 
 /// Checks the size and all checksums of a layer file.

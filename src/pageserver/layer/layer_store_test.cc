@@ -1,4 +1,7 @@
 #include <fcntl.h>
+#include <sys/stat.h>
+
+#include <random>
 
 #include "pageserver/testing/test_shard.h"
 
@@ -44,6 +47,18 @@ TEST_F(LayerStoreTest, DamagedLocalOnlyFileIsReportedAndNotUploaded) {
   EXPECT_TRUE(is_local_layer_lost(shard_.read_digest(make_page_key(0), shard_.lsn).status()));
   EXPECT_TRUE(is_local_layer_lost(shard_.flush()));
   EXPECT_THAT(list_objects(to_string(kKey) + "/layer-"), testing::IsEmpty());
+}
+
+TEST_F(LayerStoreTest, ReadErrorDuringAnUploadReportsTheLayerAsLost) {
+  write_all_pages(shard_, 20);
+  shard_.seal();
+  const Layer& layer = *shard_.layers.get_local_runs().front()->layers.front();
+  // Reads of a write-only descriptor fail, and the file keeps its size.
+  const auto path = node_.directory.get_path() / fmt::format("{:016x}", layer.info.id());
+  const FileDescriptor unreadable_file = get_value(open_file(path, O_WRONLY));
+  ASSERT_GE(::dup2(unreadable_file.get(), get_value(node_.cache.open_descriptor(*layer.file))->get()), 0);
+
+  EXPECT_TRUE(is_local_layer_lost(shard_.flush()));
 }
 
 TEST_F(LayerStoreTest, DamagedObjectGivesAnErrorOrTheRightPage) {
@@ -92,21 +107,71 @@ TEST_F(LayerStoreTest, DownloadsIntoAFullCacheEvictOtherFiles) {
   shard.expect_all_pages(shard_.lsn);
 
   uint64_t file_bytes = 0;
-  for (const auto& path : node.list_files()) file_bytes += file_size(path);
-  EXPECT_LE(file_bytes, kLimitBytes + 2 * node.storage.max_layer_bytes);
+  for (const auto& path : node.list_files()) {
+    struct stat attributes{};
+    ASSERT_EQ(::stat(path.c_str(), &attributes), 0);
+    file_bytes += attributes.st_blocks * S_BLKSIZE;
+  }
+  EXPECT_LE(file_bytes, kLimitBytes + 16 * kKiB);
 }
 
-TEST_F(LayerStoreTest, FullCacheServesAFirstDownloadFromMemory) {
-  write_run(20);
-  TestNode node(bucket_, {.disk_bytes = 4 * kKiB});
+/// One layer of 8 MB, in which each page has about one block.
+class LargeLayerTest : public ShardTest {
+ protected:
+  static constexpr uint32_t kPageCount = 1000;
+
+  LargeLayerTest() {
+    node_.storage.max_layer_bytes = 64 * kMiB;
+    shard_.set_size(kPageCount);
+    for (uint32_t block = 0; block < kPageCount; ++block) shard_.write_page(make_page_key(block), 120);
+    BATON_CHECK(shard_.flush().ok());
+  }
+};
+
+TEST_F(LargeLayerTest, ScanEvictsTheColdRangesOfAFileAndKeepsTheHotOnes) {
+  constexpr uint64_t kLimitBytes = 2 * kMiB;
+  TestNode node(bucket_, {.disk_bytes = kLimitBytes});
+  TestShard shard(node, kKey);
+
+  for (uint32_t block = 0; block < kPageCount; ++block) {
+    for (const uint32_t hot_block : {5, 500, 900})
+      ASSERT_OK(shard.read_digest(make_page_key(hot_block), shard.lsn,
+                                  block == 0 ? IoMode::kRemote : IoMode::kLocal));
+    for (const uint32_t cold_block : {block, (block + 10) % kPageCount})
+      ASSERT_OK(shard.read_digest(make_page_key(cold_block), shard.lsn));
+    ASSERT_LE(node.cache.get_disk_bytes(), kLimitBytes + 64 * kKiB);
+  }
+}
+
+TEST_F(LargeLayerTest, FullCacheStoresARangeAtItsSecondDownload) {
+  TestNode node(bucket_, {.disk_bytes = 256 * kKiB});
+  TestShard shard(node, kKey);
+  const Layer& layer = *shard.layers.get_remote_runs().back()->layers.back();
+  const LayerRange range = get_value(node.layers.get_index(layer, IoMode::kRemote))->get_block_range(7);
+
+  for (const bool is_cached : {false, true}) {
+    ASSERT_OK(node.layers.read_range(layer, range, IoMode::kRemote));
+    EXPECT_EQ(node.layers.read_range(layer, range, IoMode::kLocal).ok(), is_cached);
+  }
+}
+
+TEST_F(LargeLayerTest, ReadsUseASummaryOfAnIndexThatExceedsItsCache) {
+  TestNode node(bucket_, {.index_bytes = 4 * kKiB});
   TestShard shard(node, kKey);
   shard.history = shard_.history;
-  shard.expect_all_pages(shard_.lsn);
+  ASSERT_OK(shard.read_digest(make_page_key(0), shard.lsn));
+  node.cache.sweep();
 
-  bucket_->has_outage = true;
+  shard.expect_all_pages(shard.lsn);
+  std::mt19937_64 random(1);
+  for (int count = 0; count < 2000; ++count) {
+    const PageKey page = make_page_key(random() % kPageCount);
+    const Lsn lsn(shard.lsn.value - random() % (shard.lsn.value / 2));
+    ASSERT_EQ(get_value(shard.read_digest(page, lsn)), shard.get_expected_digest(page, lsn));
+  }
 
-  shard.expect_all_pages(shard_.lsn);
-  EXPECT_LT(node.cache.get_disk_bytes(), node_.cache.get_disk_bytes() / 4);
+  const IndexPtr index = node.cache.find_index(*shard.layers.get_remote_runs().back()->layers.back()->file);
+  EXPECT_TRUE(index && index->is_summary());
 }
 
 TEST_F(LayerStoreTest, DownloadCompletesAFileWhoseBlocksAddUpToItsSize) {
@@ -134,21 +199,6 @@ TEST_F(LayerStoreTest, DownloadCompletesAFileWhoseBlocksAddUpToItsSize) {
     EXPECT_TRUE(content == get_value(bucket_->get(info.object_key())).content) << "offset=" << offset;
     EXPECT_TRUE(LayerStore::is_downloaded(layer));
   }
-}
-
-TEST(ChunkBufferTest, AdmitsAChunkOnlyIfItsEarlierDownloadIsRemembered) {
-  ChunkBuffer buffer(10, 2);
-  const auto add_chunk = [&](uint64_t offset) {
-    return buffer.add_chunk({1, offset}, std::make_shared<std::string>(6, 'x'));
-  };
-
-  EXPECT_FALSE(add_chunk(0));
-  EXPECT_FALSE(add_chunk(1));
-  EXPECT_EQ(buffer.find_chunk({1, 0}), nullptr);
-  EXPECT_NE(buffer.find_chunk({1, 1}), nullptr);
-  EXPECT_TRUE(add_chunk(0));
-  EXPECT_FALSE(add_chunk(2));
-  EXPECT_FALSE(add_chunk(0));
 }
 
 TEST_F(LayerStoreTest, ReadsSucceedWhenTheCacheCannotBeWritten) {

@@ -28,11 +28,11 @@ uint64_t sum_raw_bytes(LayerSpan layers) {
   return raw_bytes;
 }
 
-LayerSpan find_layers(LayerSpan layers, const PageKey& key) {
-  const auto begin =
-      std::ranges::partition_point(layers, [&](const LayerPtr& layer) { return layer->last_key < key; });
-  return {begin,
-          std::find_if(begin, layers.end(), [&](const LayerPtr& layer) { return layer->first_key > key; })};
+LayerSpan find_layers(LayerSpan layers, const PageKey& first_key, const PageKey& last_key) {
+  const auto begin = std::ranges::partition_point(
+      layers, [&](const LayerPtr& layer) { return layer->last_key < first_key; });
+  return {begin, std::find_if(begin, layers.end(),
+                              [&](const LayerPtr& layer) { return layer->first_key > last_key; })};
 }
 
 RunPtr Run::decode(const proto::RunInfo& info, DiskCache& cache) {

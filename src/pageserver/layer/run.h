@@ -16,8 +16,8 @@ struct Layer {
   Layer(proto::LayerInfo layer_info, FilePtr cached_file);
 
   [[nodiscard]] bool is_uploaded() const { return !info.object_key().empty(); }
-  /// A bulk layer holds a range of newly filled pages. It overlaps its run's merged layers, and merges pass
-  /// it on without rewriting it.
+  /// A bulk layer holds a range of pages that are newly filled or have hardly changed. It overlaps its run's
+  /// merged layers, and compaction passes it on without rewriting it.
   [[nodiscard]] bool is_bulk() const { return info.bulk_end_lsn() != 0; }
 
   proto::LayerInfo info;
@@ -31,8 +31,9 @@ using LayerSpan = std::span<const LayerPtr>;
 
 LayerPtr make_bulk_layer(Layer layer, Lsn start_lsn, Lsn end_lsn);
 uint64_t sum_raw_bytes(LayerSpan layers);
-/// Returns those of `layers`, which are in key order, whose key range contains `key`.
-LayerSpan find_layers(LayerSpan layers, const PageKey& key);
+/// Returns those of `layers`, which are in key order, whose key range overlaps [`first_key`, `last_key`].
+LayerSpan find_layers(LayerSpan layers, const PageKey& first_key, const PageKey& last_key);
+inline LayerSpan find_layers(LayerSpan layers, const PageKey& key) { return find_layers(layers, key, key); }
 
 /// The in-memory form of proto::RunInfo.
 struct Run {

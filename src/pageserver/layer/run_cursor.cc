@@ -48,15 +48,14 @@ Status RunCursor::load_next_block() {
     layers_ = layers_.subspan(1);
     return OkStatus();
   }
-  decoded_bytes_ += index_->get_block(next_block_index_).raw_bytes;
   if (decode_from_window(layer).ok()) return OkStatus();
   if (fill_window(layer, false).ok() && decode_from_window(layer).ok()) return OkStatus();
   if (!layer.is_uploaded()) {
     // Reports the loss in the form that callers recognize.
-    ASSIGN_OR_RETURN(const auto block,
-                     store_.read_block(layer, *index_, next_block_index_++, IoMode::kLocal, block_));
-    entries_ = BlockCursor(block);
-    return OkStatus();
+    const LayerRange range = index_->get_block_range(next_block_index_);
+    ASSIGN_OR_RETURN(window_, store_.read_range(layer, range, IoMode::kLocal));
+    window_offset_ = range.offset;
+    return decode_from_window(layer);
   }
   RETURN_IF_ERROR(fill_window(layer, true));
   return add_context(decode_from_window(layer), "object " + layer.info.object_key());

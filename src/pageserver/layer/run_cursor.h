@@ -17,7 +17,6 @@ class RunCursor {
   Status advance();
 
   [[nodiscard]] bool is_at_end() const { return layers_.empty(); }
-  [[nodiscard]] uint64_t get_decoded_bytes() const { return decoded_bytes_; }
   [[nodiscard]] const PageKey& get_key() const { return entries_.get_key(); }
   [[nodiscard]] const Version& get_version() const { return entries_.get_version(); }
 
@@ -32,7 +31,6 @@ class RunCursor {
   /// From the current layer on.
   LayerSpan layers_;
   PageKey start_key_;
-  uint64_t decoded_bytes_ = 0;
   IndexPtr index_;
   size_t next_block_index_ = 0;
   /// The current layer's bytes from `window_offset_` on.

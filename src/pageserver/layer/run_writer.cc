@@ -116,7 +116,7 @@ Status RunWriter::finish_layer() {
 }
 
 StatusOr<RunPtr> RunWriter::finish(Run run) {
-  if (file_) RETURN_IF_ERROR(finish_layer());
+  RETURN_IF_ERROR(cut_layer());
   run.layers = std::exchange(run_.layers, {});
   return std::make_shared<const Run>(std::move(run));
 }

@@ -22,6 +22,9 @@ class RunWriter {
   /// Keys ascend, and the LSNs of one key descend.
   Status add_version(const PageKey& key, const Version& version);
 
+  /// Makes the next version start a new layer.
+  Status cut_layer() { return file_ ? finish_layer() : OkStatus(); }
+
   /// Returns `run` with the written layers.
   StatusOr<RunPtr> finish(Run run);
 

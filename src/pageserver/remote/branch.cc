@@ -100,16 +100,20 @@ class TailBuilder {
               std::unique_ptr<wal::Ingester> ingester)
       : context_(context), key_(key), manifest_(manifest), ingester_(std::move(ingester)) {}
 
-  /// Returns whether the branch point has been reached. Blocks.
-  StatusOr<bool> ingest(std::string_view wal, BranchPoint point) {
+  /// Skips WAL that the shard already has. Blocks.
+  Status ingest(const wal::SplitWal& wal) {
+    if (wal.end_lsn <= ingester_->get_received_lsn()) return OkStatus();
+    if (!wal.continues_from(ingester_->get_position())) {
+      return make_error(StatusCode::kDataLoss, "the source's WAL has no record that ends at lsn={} of {}",
+                        ingester_->get_record_end_lsn(), to_string(key_));
+    }
     if (!memtable_) memtable_ = std::make_shared<Memtable>(key_.shard, ingester_->get_record_end_lsn());
-    wal = wal.substr(0, point.lsn - ingester_->get_received_lsn());
-    RETURN_IF_ERROR(ingester_->ingest(wal, *memtable_));
-    const bool is_done = ingester_->get_received_lsn() >= point.lsn;
+    wal::ShardWal share;
+    wal.append_share(key_.shard.index, share);
+    if (share.omits_versions) memtable_->mark_ignored_version();
+    RETURN_IF_ERROR(ingester_->ingest_share(share, *memtable_));
     // The tail exceeds a memtable only while the source's uploads lag.
-    if (is_done || memtable_->get_size_bytes() >= 2 * context_.options.memtable_bytes)
-      RETURN_IF_ERROR(seal());
-    return is_done;
+    return memtable_->get_size_bytes() >= 2 * context_.options.memtable_bytes ? seal() : OkStatus();
   }
 
   /// Advances to `position` without WAL, by the versions of the `parent` shard and the snapshot of another
@@ -129,7 +133,22 @@ class TailBuilder {
     return seal();
   }
 
-  [[nodiscard]] Lsn get_received_lsn() const { return ingester_->get_received_lsn(); }
+  /// Uploads what has been ingested. Blocks.
+  Status seal() {
+    if (!memtable_ || ingester_->get_record_end_lsn() == memtable_->get_start_lsn()) return OkStatus();
+    ASSIGN_OR_RETURN(const IngestState state, IngestState::capture(*ingester_));
+    memtable_->freeze(state);
+    const View view{key_.timeline, key_.shard, decode_runs(manifest_.runs(), context_.cache), {memtable_}};
+    const RunJob job{context_.storage, view,
+                     make_uploader(context_.layers, to_string(key_), {memtable_->get_end_lsn()}), false};
+    ASSIGN_OR_RETURN(const RunPtr run, seal_memtable(job, *std::exchange(memtable_, nullptr)));
+    // No local state refers to the files yet, so nothing would remove them with the branch.
+    run->discard_files();
+    *manifest_.add_runs() = run->encode();
+    return OkStatus();
+  }
+
+  [[nodiscard]] const wal::Ingester& get_ingester() const { return *ingester_; }
 
  private:
   /// Adds the versions of `runs` from the memtable's start to `end_lsn`.
@@ -149,25 +168,36 @@ class TailBuilder {
     }
   }
 
-  Status seal() {
-    if (ingester_->get_record_end_lsn() == memtable_->get_start_lsn()) return OkStatus();
-    ASSIGN_OR_RETURN(const IngestState state, IngestState::capture(*ingester_));
-    memtable_->freeze(state);
-    const View view{key_.timeline, key_.shard, decode_runs(manifest_.runs(), context_.cache), {memtable_}};
-    const RunJob job{context_.storage, view,
-                     make_uploader(context_.layers, to_string(key_), {memtable_->get_end_lsn()}), false};
-    ASSIGN_OR_RETURN(const RunPtr run, seal_memtable(job, *std::exchange(memtable_, nullptr)));
-    // No local state refers to the files yet, so nothing would remove them with the branch.
-    run->discard_files();
-    *manifest_.add_runs() = run->encode();
-    return OkStatus();
-  }
-
   Context& context_;
   ShardKey key_;
   proto::Manifest& manifest_;
   std::unique_ptr<wal::Ingester> ingester_;
   std::shared_ptr<Memtable> memtable_;
+};
+
+/// One shard of a new branch. It has no builder if it exists.
+struct BranchShard {
+  ShardKey key;
+  StoredManifest stored;
+  std::optional<TailBuilder> builder;
+};
+
+/// Decodes the source's WAL once for all shards.
+struct TailSplitter {
+  /// Returns whether point.lsn has been reached. Blocks.
+  StatusOr<bool> ingest(std::string_view wal, BranchPoint point) {
+    ASSIGN_OR_RETURN(const wal::SplitWal split, ingester->split(wal.substr(0, point.lsn - get_received_lsn()),
+                                                                shards.front().key.shard.count));
+    for (BranchShard& shard : shards) {
+      if (shard.builder) RETURN_IF_ERROR(shard.builder->ingest(split));
+    }
+    return get_received_lsn() >= point.lsn;
+  }
+  [[nodiscard]] Lsn get_received_lsn() const { return ingester->get_received_lsn(); }
+
+  std::span<BranchShard> shards;
+  /// Starts at the position of the earliest shard.
+  std::unique_ptr<wal::Ingester> ingester;
 };
 
 /// Reads the source's WAL up to the first transaction that ended after a time.
@@ -272,46 +302,86 @@ Task<StatusOr<Lsn>> find_lsn_at_time(Context* context, log_client::LogReader* re
   co_return std::max(scanner.ingester->get_last_transaction_end_lsn(), cutoff_lsn);
 }
 
-}  // namespace
-
-Task<StatusOr<Lsn>> create_branch_shard(Context* context, rpc::Client* client, ShardKey key,
-                                        catalog::TenantPtr source, BranchPoint point) {
+/// Joins the family, and inherits the runs up to a sealed position. Replaces a time in `point` by its LSN.
+Task<Status> start_shard(Context* context, log_client::LogReader* reader, catalog::TenantPtr source,
+                         BranchPoint* point, BranchShard* shard) {
+  const ShardKey key = shard->key;
   const auto source_count = static_cast<uint32_t>(source->shards_size());
   const ShardKey parent_key{TimelineId(source->timeline()), {key.shard.index % source_count, source_count}};
   FairPool& pool = context->download_pool;
   CO_ASSIGN_OR_RETURN(Inheritance inheritance, co_await pool.run(key.timeline, [&] {
     return start_inheritance(*context->objects, key, parent_key);
   }));
-  proto::Manifest& manifest = inheritance.child.manifest;
-  if (manifest.state() == proto::Manifest::ACTIVE) co_return Lsn(manifest.start_lsn());
+  shard->stored = std::move(inheritance.child);
+  proto::Manifest& manifest = shard->stored.manifest;
+  if (manifest.state() == proto::Manifest::ACTIVE) co_return OkStatus();
 
-  log_client::LogReader reader(client, log_client::WalArchive(context->objects, parent_key.timeline),
-                               pool.get_executor(), parent_key.timeline, source->keepers(), context->zone);
-  if (point.time_us) {
-    CO_ASSIGN_OR_RETURN(point.lsn, co_await find_lsn_at_time(context, &reader, key.timeline, parent_key,
-                                                             &inheritance.parent, point));
-    point.time_us.reset();
+  if (point->time_us) {
+    CO_ASSIGN_OR_RETURN(point->lsn, co_await find_lsn_at_time(context, reader, key.timeline, parent_key,
+                                                              &inheritance.parent, *point));
+    point->time_us.reset();
   }
   CO_ASSIGN_OR_RETURN(auto ingester, co_await pool.run(key.timeline, [&] {
-    return restore_ingester(*context, parent_key, inheritance.parent, point, manifest);
+    return restore_ingester(*context, parent_key, inheritance.parent, *point, manifest);
   }));
-  TailBuilder builder(*context, key, manifest, std::move(ingester));
-  if (point.sealed_position.lsn() != 0) {
-    CO_RETURN_IF_ERROR(co_await context->upload_pool.run(key.timeline, [&] {
-      return builder.skip_to(point.sealed_position, parent_key, inheritance.parent);
-    }));
-  }
-  CO_RETURN_IF_ERROR(
-      co_await replay_source_wal(context, &reader, &builder, parent_key.timeline, key.timeline, point));
+  shard->builder.emplace(*context, key, manifest, std::move(ingester));
+  if (point->sealed_position.lsn() == 0) co_return OkStatus();
+  co_return co_await context->upload_pool.run(key.timeline, [&] {
+    return shard->builder->skip_to(point->sealed_position, parent_key, inheritance.parent);
+  });
+}
 
+/// Returns the shard's start LSN. Blocks.
+StatusOr<Lsn> finish_shard(ObjectStore& objects, BranchShard& shard) {
+  proto::Manifest& manifest = shard.stored.manifest;
+  if (!shard.builder) return Lsn(manifest.start_lsn());
+  RETURN_IF_ERROR(shard.builder->seal());
   const Lsn start_lsn = get_uploaded_lsn(manifest);
   manifest.set_start_lsn(start_lsn.value);
   manifest.set_cutoff_lsn(start_lsn.value);
   manifest.set_reclaimed_lsn(start_lsn.value);
-  CO_ASSIGN_OR_RETURN(const StoredManifest stored, co_await pool.run(key.timeline, [&] {
-    return activate_manifest(*context->objects, key, inheritance.child);
-  }));
-  co_return Lsn(stored.manifest.start_lsn());
+  ASSIGN_OR_RETURN(const StoredManifest stored, activate_manifest(objects, shard.key, shard.stored));
+  return Lsn(stored.manifest.start_lsn());
+}
+
+}  // namespace
+
+Task<StatusOr<std::vector<StatusOr<Lsn>>>> create_branch_shards(Context* context, rpc::Client* client,
+                                                                std::vector<ShardKey> keys,
+                                                                catalog::TenantPtr source,
+                                                                BranchPoint point) {
+  BATON_CHECK(keys.size() == 1 || !point.time_us);
+  const TimelineId source_timeline(source->timeline());
+  log_client::LogReader reader(client, log_client::WalArchive(context->objects, source_timeline),
+                               context->download_pool.get_executor(), source_timeline, source->keepers(),
+                               context->zone);
+  std::vector<BranchShard> shards(keys.size());
+  std::vector<Task<Status>> starts;
+  for (size_t index = 0; index < keys.size(); ++index) {
+    shards[index].key = keys[index];
+    starts.push_back(start_shard(context, &reader, source, &point, &shards[index]));
+  }
+  for (const Status& status : co_await await_all(std::move(starts))) CO_RETURN_IF_ERROR(status);
+
+  TailSplitter splitter{.shards = shards};
+  for (const BranchShard& shard : shards) {
+    if (!shard.builder) continue;
+    const wal::Ingester& ingester = shard.builder->get_ingester();
+    if (!splitter.ingester || ingester.get_received_lsn() < splitter.get_received_lsn())
+      splitter.ingester = ingester.clone();
+  }
+  if (splitter.ingester) {
+    CO_RETURN_IF_ERROR(co_await replay_source_wal(context, &reader, &splitter, source_timeline,
+                                                  keys.front().timeline, point));
+  }
+
+  std::vector<Task<StatusOr<Lsn>>> finishes;
+  finishes.reserve(shards.size());
+  for (BranchShard& shard : shards) {
+    finishes.push_back(context->upload_pool.run(
+        shard.key.timeline, [context, &shard] { return finish_shard(*context->objects, shard); }));
+  }
+  co_return co_await await_all(std::move(finishes));
 }
 
 Task<StatusOr<BranchView>> build_branch_view(Context* context, rpc::Client* client, ShardKey key,

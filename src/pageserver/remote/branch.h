@@ -23,12 +23,13 @@ struct BranchPoint {
   proto::SealedPosition sealed_position;
 };
 
-/// Creates shard `key` as a copy-on-write branch of `source`, unless it exists, and returns its start
-/// LSN. The shard inherits the source's uploaded runs up to a sealed position and gets one run of its own,
-/// from the WAL between there and `point`. The source's page servers take no part. `client` belongs to
-/// the caller's event loop.
-Task<StatusOr<Lsn>> create_branch_shard(Context* context, rpc::Client* client, ShardKey key,
-                                        catalog::TenantPtr source, BranchPoint point);
+/// Creates those of `keys` that do not exist as a copy-on-write branch of `source`, and returns the start LSN
+/// of each. A shard inherits the source's uploaded runs up to a sealed position and gets one run of its own,
+/// from the WAL between there and `point`. The source's page servers take no part. `keys` have one timeline
+/// and shard count, and a point with a time allows only one. `client` belongs to the caller's event loop.
+Task<StatusOr<std::vector<StatusOr<Lsn>>>> create_branch_shards(Context* context, rpc::Client* client,
+                                                                std::vector<ShardKey> keys,
+                                                                catalog::TenantPtr source, BranchPoint point);
 
 struct BranchView {
   ViewPtr view;
@@ -37,7 +38,7 @@ struct BranchView {
   std::shared_ptr<const wal::StartupState> state;
 };
 
-/// Like create_branch_shard for a point without a time, but only in memory and for the keys that satisfy
+/// Like create_branch_shards for a point without a time, but only in memory and for the keys that satisfy
 /// `is_needed`. Nothing keeps the source from deleting the view's layers.
 Task<StatusOr<BranchView>> build_branch_view(Context* context, rpc::Client* client, ShardKey key,
                                              catalog::TenantPtr source, BranchPoint point,

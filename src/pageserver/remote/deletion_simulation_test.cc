@@ -14,7 +14,9 @@ constexpr uint64_t kSeedCount = 150;
 /// Acts as the controller of one family: it moves, branches, splits and deletes tenants concurrently.
 class DeletionSimulation {
  public:
-  DeletionSimulation(uint64_t seed, PlantedBug bug) : family_(seed, bug) {}
+  /// Without `repeats_sweeps`, a tenant's first sweep must remove all of its garbage except late uploads.
+  DeletionSimulation(uint64_t seed, PlantedBug bug, bool repeats_sweeps = false)
+      : family_(seed, bug), repeats_sweeps_(repeats_sweeps) {}
 
   /// Returns DataLoss if needed data was deleted, and ResourceExhausted if garbage remains.
   Status run_phases() {
@@ -116,7 +118,7 @@ class DeletionSimulation {
     run_tenant(tenant, shard_count, lsn.value);
   }
 
-  /// Sends the requests of create_branch_shard, without replaying WAL.
+  /// Sends the requests of create_branch_shards, without replaying WAL.
   Status create_branch(const ShardKey& key, const ShardKey& source, Lsn lsn) {
     const auto earlier_parent = read_active_manifest(store_.bucket, source);
     // With this bug, the replay of WAL also precedes the join.
@@ -157,7 +159,7 @@ class DeletionSimulation {
     do {
       sweep_tombstone(tenant.timeline);
       scheduler_.suspend_fiber(3000);
-    } while (scheduler_.draw_boolean(50));
+    } while (repeats_sweeps_ && scheduler_.draw_boolean(50));
   }
 
   void sweep_tombstone(TimelineId timeline) {
@@ -187,6 +189,7 @@ class DeletionSimulation {
   }
 
   SimulatedFamily family_;
+  const bool repeats_sweeps_;
   std::map<TimelineId, TimelineId> tombstone_families_;
   Scheduler& scheduler_ = family_.scheduler;
   SimulatedStore& store_ = family_.store;
@@ -195,8 +198,12 @@ class DeletionSimulation {
 /// --gtest_random_seed=N selects the Nth range of kSeedCount seeds.
 TEST(DeletionSimulationTest, KeepsNeededObjectsAndRemovesGarbage) {
   const uint64_t first_seed = GTEST_FLAG_GET(random_seed) * kSeedCount;
-  for (uint64_t seed = first_seed; seed < first_seed + kSeedCount; ++seed)
-    EXPECT_EQ(DeletionSimulation(seed, PlantedBug::kNone).run_phases(), OkStatus()) << "seed=" << seed;
+  for (uint64_t seed = first_seed; seed < first_seed + kSeedCount; ++seed) {
+    for (const bool repeats_sweeps : {false, true}) {
+      EXPECT_EQ(DeletionSimulation(seed, PlantedBug::kNone, repeats_sweeps).run_phases(), OkStatus())
+          << "seed=" << seed << " repeats_sweeps=" << repeats_sweeps;
+    }
+  }
 }
 
 void expect_detection(PlantedBug bug, StatusCode expected_code) {

@@ -90,7 +90,7 @@ Status visit_active_manifests(ObjectStore& objects, TimelineId family,
   ASSIGN_OR_RETURN(const std::set<ShardKey> members, list_members(objects, family, {}));
   for (const ShardKey& member : members) {
     const StatusOr<StoredManifest> stored = read_active_manifest(objects, member);
-    if (absl::IsNotFound(stored.status())) continue;
+    if (absl::IsNotFound(stored.status()) || is_snapshot_missing(stored.status())) continue;
     RETURN_IF_ERROR(stored.status());
     RETURN_IF_ERROR(visit(stored->manifest));
   }
@@ -182,7 +182,7 @@ class DeletionCandidates {
 /// Unlinks every run, which also fences the owner.
 StatusOr<proto::Manifest> write_tombstone(ObjectStore& objects, const ShardKey& member) {
   for (int attempt = 0; attempt < kMaxTombstoneAttempts; ++attempt) {
-    ASSIGN_OR_RETURN(StoredManifest stored, read_manifest(objects, to_string(member)));
+    ASSIGN_OR_RETURN(StoredManifest stored, read_manifest_or_header(objects, to_string(member)));
     if (stored.manifest.state() == proto::Manifest::DELETED && !stored.manifest.is_creation_aborted())
       return std::move(stored.manifest);
     stored.manifest.set_state(proto::Manifest::DELETED);
@@ -307,7 +307,7 @@ StatusOr<TimelineId> sweep_timeline(ObjectStore& objects, TimelineId timeline, T
   ASSIGN_OR_RETURN(std::set<ShardKey> shards, list_shards(objects, timeline));
   if (recorded_family == TimelineId()) {
     for (const ShardKey& shard : shards) {
-      const StatusOr<StoredManifest> stored = read_manifest(objects, to_string(shard));
+      const StatusOr<StoredManifest> stored = read_manifest_or_header(objects, to_string(shard));
       if (stored.ok()) return TimelineId(stored->manifest.family());
       if (!absl::IsNotFound(stored.status())) return stored.status();
     }

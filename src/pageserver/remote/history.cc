@@ -9,6 +9,9 @@
 namespace baton::pageserver {
 namespace {
 
+/// A base run with fewer bytes of its own always stays in the history.
+constexpr uint64_t kMinRedundantBaseBytes = 64 * kKiB;
+
 StatusOr<proto::HistoryInfo> write_history(ObjectStore& objects, const ShardKey& key, uint64_t generation,
                                            const proto::History& history, Lsn end_lsn) {
   proto::HistoryInfo info;
@@ -49,6 +52,41 @@ Status merge_smallest_pair(ObjectStore& objects, const ShardKey& key, proto::Man
   return OkStatus();
 }
 
+/// Returns whether `base` would cost `history` more than the delta runs since its last base run, which serve
+/// the same positions. One that follows a large drop is needed, so that the dropped pages expire.
+bool is_redundant_base(const proto::History& history, const proto::RunInfo& base) {
+  const RunInfoList& runs = history.runs();
+  if (!base.is_base() || runs.empty() || runs.rbegin()->end_lsn() != base.end_lsn()) return false;
+  uint64_t delta_bytes = 0;
+  absl::flat_hash_set<uint64_t> listed_ids;
+  for (int index = find_base_run(runs, Lsn(base.end_lsn())); index < runs.size(); ++index) {
+    if (runs[index].logical_bytes() / 4 * 3 > base.logical_bytes()) return false;
+    for (const proto::LayerInfo& layer : runs[index].layers()) {
+      listed_ids.insert(layer.id());
+      if (!runs[index].is_base()) delta_bytes += layer.raw_bytes();
+    }
+  }
+  uint64_t own_bytes = 0;
+  for (const proto::LayerInfo& layer : base.layers()) {
+    if (!listed_ids.contains(layer.id())) own_bytes += layer.raw_bytes();
+  }
+  return own_bytes > std::max(delta_bytes, kMinRedundantBaseBytes);
+}
+
+/// Removes the manifest's last history object and returns its content, if that makes the manifest's first run
+/// redundant. Otherwise returns an empty history.
+StatusOr<proto::History> reopen_last_history(ObjectStore& objects, proto::Manifest& manifest,
+                                             int64_t now_us) {
+  if (manifest.history().empty()) return proto::History();
+  const std::string object_key = manifest.history().rbegin()->object_key();
+  StatusOr<proto::History> history = read_history(objects, object_key);
+  if (is_retryable(history.status())) return history;
+  if (!history.ok() || !is_redundant_base(*history, manifest.runs(0))) return proto::History();
+  manifest.mutable_history()->RemoveLast();
+  unlink_object(manifest, object_key, now_us);
+  return history;
+}
+
 }  // namespace
 
 StatusOr<proto::History> read_history(ObjectStore& objects, const std::string& object_key) {
@@ -73,9 +111,15 @@ Status offload_history(ObjectStore& objects, const ShardKey& key, Lsn oldest_rea
                        proto::Manifest& manifest, int64_t now_us) {
   const int run_count = find_base_run(manifest.runs(), oldest_reader_lsn);
   if (run_count == 0) return OkStatus();
-  proto::History history;
-  history.mutable_runs()->Assign(manifest.runs().begin(), manifest.runs().begin() + run_count);
+  ASSIGN_OR_RETURN(proto::History history, reopen_last_history(objects, manifest, now_us));
+  RunInfoList redundant_runs;
+  for (int index = 0; index < run_count; ++index) {
+    const proto::RunInfo& run = manifest.runs(index);
+    const bool is_redundant = is_redundant_base(history, run);
+    *(is_redundant ? redundant_runs.Add() : history.add_runs()) = run;
+  }
   manifest.mutable_runs()->DeleteSubrange(0, run_count);
+  unlink_layers(manifest, redundant_runs, now_us);
   return append_history(objects, key, history, Lsn(manifest.runs(0).end_lsn()), manifest, now_us);
 }
 

@@ -17,6 +17,7 @@ Status append_history(ObjectStore& objects, const ShardKey& key, const proto::Hi
                       proto::Manifest& manifest, int64_t now_us);
 
 /// Moves the runs that no read at or above `oldest_reader_lsn` consults from `manifest` to a history object.
+/// Omits base runs so that the remaining ones take no more space than the delta runs.
 Status offload_history(ObjectStore& objects, const ShardKey& key, Lsn oldest_reader_lsn,
                        proto::Manifest& manifest, int64_t now_us);
 

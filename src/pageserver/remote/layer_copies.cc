@@ -100,7 +100,9 @@ Status LayerCopies::upload_layer(const proto::LayerInfo& info, const std::string
     Status status = layers_.upload(get_cached_layer(info), object_key).status();
     if (!is_local_layer_lost(status)) return status;
   }
-  ASSIGN_OR_RETURN(const std::vector<std::string> source_keys, find_object_keys(info));
+  ASSIGN_OR_RETURN(std::vector<std::string> source_keys, find_object_keys(info));
+  // No listing has a layer that is still read from the bucket of a restoration.
+  source_keys.push_back(info.object_key());
   for (const std::string& source_key : source_keys) {
     const StatusOr<object_store::Object> object = layers_.get_objects().get(source_key);
     if (absl::IsNotFound(object.status()) || absl::IsDataLoss(object.status())) continue;

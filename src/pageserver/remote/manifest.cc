@@ -7,11 +7,13 @@
 #include "common/crypto.h"
 #include "common/file.h"
 #include "common/postgres_version.h"
+#include "pageserver/remote/manifest_edit.h"
 
 namespace baton::pageserver {
 namespace {
 
 constexpr const char* kRollbackPayload = "baton/manifest-rollback";
+constexpr const char* kMissingSnapshotPayload = "baton/missing-snapshot";
 /// One page of a listing. A later generation finds the rest.
 constexpr size_t kMaxExpiredOrphanCount = 1000;
 
@@ -52,6 +54,26 @@ StatusOr<std::vector<object_store::ObjectInfo>> list_recent_layers(ObjectStore& 
     return parse_object_origin(object.key).lsn.value < manifest.history(0).start_lsn();
   });
   return listing;
+}
+
+/// Leaves an edit's references unresolved.
+StatusOr<StoredManifest> read_manifest_object(ObjectStore& objects, const std::string& prefix) {
+  ASSIGN_OR_RETURN(object_store::Object object, objects.get(get_manifest_key(prefix)));
+  StoredManifest stored{.etag = std::move(object.etag)};
+  RETURN_IF_ERROR(
+      add_context(decode_stored_message(object.content, stored.manifest), get_manifest_key(prefix)));
+  RETURN_IF_ERROR(add_context(check_postgres_version(stored.manifest), get_manifest_key(prefix)));
+  return stored;
+}
+
+StatusOr<ManifestSnapshotPtr> read_snapshot(ObjectStore& objects, const std::string& object_key,
+                                            const ManifestSnapshotPtr& cached_snapshot) {
+  if (object_key.empty()) return nullptr;
+  if (cached_snapshot && cached_snapshot->get_object_key() == object_key) return cached_snapshot;
+  ASSIGN_OR_RETURN(const object_store::Object object, objects.get(object_key));
+  proto::LayerList content;
+  RETURN_IF_ERROR(add_context(decode_stored_message(object.content, content), object_key));
+  return std::make_shared<const ManifestSnapshot>(object_key, std::move(content));
 }
 
 }  // namespace
@@ -139,19 +161,60 @@ RunWriter::LayerHandler make_syncer(LayerStore& layers) {
   };
 }
 
-StatusOr<StoredManifest> read_manifest(ObjectStore& objects, const std::string& prefix) {
-  ASSIGN_OR_RETURN(object_store::Object object, objects.get(get_manifest_key(prefix)));
-  StoredManifest stored{.etag = std::move(object.etag)};
-  RETURN_IF_ERROR(
-      add_context(decode_stored_message(object.content, stored.manifest), get_manifest_key(prefix)));
-  RETURN_IF_ERROR(add_context(check_manifest(stored.manifest), get_manifest_key(prefix)));
-  return stored;
+StatusOr<StoredManifest> read_manifest(ObjectStore& objects, const std::string& prefix,
+                                       const ManifestSnapshotPtr& cached_snapshot) {
+  std::string missing_key;
+  while (true) {
+    ASSIGN_OR_RETURN(StoredManifest stored, read_manifest_object(objects, prefix));
+    const std::string& snapshot_key = stored.manifest.snapshot_key();
+    auto snapshot = read_snapshot(objects, snapshot_key, cached_snapshot);
+    if (absl::IsNotFound(snapshot.status()) || absl::IsDataLoss(snapshot.status())) {
+      // The owner may have replaced and deleted the snapshot between the two requests.
+      if (std::exchange(missing_key, snapshot_key) != snapshot_key) continue;
+      Status status =
+          make_error(StatusCode::kDataLoss,
+                     "{} needs {}, which is missing or damaged, as when the bucket was replaced by "
+                     "an incomplete copy",
+                     get_manifest_key(prefix), snapshot_key);
+      status.SetPayload(kMissingSnapshotPayload, absl::Cord());
+      return status;
+    }
+    ASSIGN_OR_RETURN(stored.snapshot, std::move(snapshot));
+    Status status = stored.snapshot ? stored.snapshot->expand_edit(stored.manifest) : OkStatus();
+    status.Update(check_manifest(stored.manifest));
+    RETURN_IF_ERROR(add_context(status, get_manifest_key(prefix)));
+    return stored;
+  }
+}
+
+bool is_snapshot_missing(const Status& status) {
+  return status.GetPayload(kMissingSnapshotPayload).has_value();
+}
+
+StatusOr<StoredManifest> read_manifest_or_header(ObjectStore& objects, const std::string& prefix) {
+  ASSIGN_OR_RETURN(StoredManifest header, read_manifest_object(objects, prefix));
+  if (header.manifest.snapshot_key().empty()) {
+    RETURN_IF_ERROR(add_context(check_manifest(header.manifest), get_manifest_key(prefix)));
+    return header;
+  }
+  StatusOr<StoredManifest> stored = read_manifest(objects, prefix);
+  if (!is_snapshot_missing(stored.status())) return stored;
+  // If `header` is older than the incomplete manifest, no write with its ETag succeeds.
+  header.manifest.clear_runs();
+  header.manifest.clear_pending_runs();
+  header.manifest.clear_layer_references();
+  return header;
 }
 
 StatusOr<StoredManifest> read_active_manifest(ObjectStore& objects, const ShardKey& key,
-                                              ManifestVersion known) {
-  StatusOr<StoredManifest> result = read_manifest(objects, to_string(key));
+                                              ManifestVersion known,
+                                              const ManifestSnapshotPtr& cached_snapshot) {
+  StatusOr<StoredManifest> result = read_manifest(objects, to_string(key), cached_snapshot);
   if (absl::IsNotFound(result.status())) RETURN_IF_ERROR(check_not_rolled_back(key, known, {}));
+  if (Status status = result.status(); known.sequence != 0 && is_snapshot_missing(status)) {
+    status.SetPayload(kRollbackPayload, absl::Cord());
+    return status;
+  }
   ASSIGN_OR_RETURN(StoredManifest stored, std::move(result));
   if (known.sequence != 0 &&
       (stored.manifest.state() != proto::Manifest::DELETED || stored.manifest.is_creation_aborted()))
@@ -166,13 +229,35 @@ StatusOr<StoredManifest> read_active_manifest(ObjectStore& objects, const ShardK
 }
 
 StatusOr<StoredManifest> write_manifest(ObjectStore& objects, const std::string& prefix,
-                                        proto::Manifest manifest, const std::optional<std::string>& etag) {
+                                        proto::Manifest manifest, const std::optional<std::string>& etag,
+                                        ManifestSnapshotPtr snapshot) {
   manifest.set_sequence(manifest.sequence() + 1);
   manifest.set_postgres_major_version(kPostgresMajorVersion);
   manifest.set_nonce(generate_random_id());
-  ASSIGN_OR_RETURN(std::string new_etag, objects.put_conditionally(get_manifest_key(prefix),
-                                                                   encode_stored_message(manifest), etag));
-  return StoredManifest{std::move(manifest), std::move(new_etag)};
+  manifest.set_snapshot_key(snapshot ? snapshot->get_object_key() : "");
+  const std::string content =
+      snapshot ? encode_stored_message(snapshot->make_edit(manifest)) : encode_stored_message(manifest);
+  ASSIGN_OR_RETURN(std::string new_etag, objects.put_conditionally(get_manifest_key(prefix), content, etag));
+  return StoredManifest{std::move(manifest), std::move(new_etag), std::move(snapshot)};
+}
+
+StatusOr<StoredManifest> commit_manifest(ObjectStore& objects, const ShardKey& key, proto::Manifest manifest,
+                                         const StoredManifest& previous, size_t max_edit_layer_count,
+                                         int64_t now_us) {
+  ManifestSnapshotPtr snapshot = previous.snapshot;
+  if (count_listed_layers(manifest) <= max_edit_layer_count) {
+    snapshot = nullptr;
+  } else if (!snapshot || count_listed_layers(snapshot->make_edit(manifest)) > max_edit_layer_count) {
+    const std::string object_key =
+        make_object_key(to_string(key), "snapshot", {get_uploaded_lsn(manifest), manifest.generation()},
+                        generate_random_id());
+    proto::LayerList content = ManifestSnapshot::list_layers(manifest);
+    RETURN_IF_ERROR(objects.put(object_key, encode_stored_message(content)));
+    snapshot = std::make_shared<const ManifestSnapshot>(object_key, std::move(content));
+  }
+  if (previous.snapshot && snapshot != previous.snapshot)
+    unlink_object(manifest, previous.snapshot->get_object_key(), now_us);
+  return write_manifest(objects, to_string(key), std::move(manifest), previous.etag, std::move(snapshot));
 }
 
 StatusOr<StoredManifest> acquire_manifest(ObjectStore& objects, const ShardKey& key, uint64_t owner_epoch,
@@ -184,14 +269,16 @@ StatusOr<StoredManifest> acquire_manifest(ObjectStore& objects, const ShardKey& 
   }
   stored.manifest.set_owner_epoch(owner_epoch);
   stored.manifest.set_generation(stored.manifest.generation() + 1);
-  return write_manifest(objects, to_string(key), std::move(stored.manifest), stored.etag);
+  return write_manifest(objects, to_string(key), std::move(stored.manifest), stored.etag, stored.snapshot);
 }
 
 StatusOr<std::vector<std::string>> list_orphaned_objects(ObjectStore& objects, const ShardKey& key,
                                                          const proto::Manifest& manifest) {
   ASSIGN_OR_RETURN(auto listing, list_recent_layers(objects, key, manifest));
-  ASSIGN_OR_RETURN(const auto history_objects, objects.list(to_string(key) + "/history-"));
-  listing.insert(listing.end(), history_objects.begin(), history_objects.end());
+  for (const char* prefix : {"/history-", "/snapshot-"}) {
+    ASSIGN_OR_RETURN(const auto other_objects, objects.list(to_string(key) + prefix));
+    listing.insert(listing.end(), other_objects.begin(), other_objects.end());
+  }
   absl::flat_hash_set<std::string> known_keys = get_object_keys(manifest);
   for (const auto& object : manifest.unlinked_objects()) known_keys.insert(object.key());
   std::vector<std::string> orphans;
@@ -213,6 +300,7 @@ absl::flat_hash_set<std::string> get_layer_keys(const RunInfoList& runs) {
 
 absl::flat_hash_set<std::string> get_object_keys(const proto::Manifest& manifest) {
   absl::flat_hash_set<std::string> keys = get_layer_keys(manifest.runs());
+  if (!manifest.snapshot_key().empty()) keys.insert(manifest.snapshot_key());
   for (const auto& info : manifest.history()) keys.insert(info.object_key());
   for (const auto& pending : manifest.pending_runs()) {
     for (const auto& layer : pending.run().layers()) keys.insert(layer.object_key());

@@ -11,6 +11,7 @@
 #include "object_store/object_store.h"
 #include "pageserver/layer/layer_store.h"
 #include "pageserver/layer/run_writer.h"
+#include "pageserver/remote/manifest_snapshot.h"
 #include "protocol/manifest.pb.h"
 
 /// The names of a timeline shard's objects, and fenced access to its manifest. The functions that take
@@ -63,6 +64,8 @@ inline bool is_template_object(const std::string& key) { return key.starts_with(
 struct StoredManifest {
   proto::Manifest manifest;
   std::string etag;
+  /// Null if the manifest is stored whole.
+  ManifestSnapshotPtr snapshot;
 };
 
 /// What a later manifest of the same shard cannot be below.
@@ -83,14 +86,29 @@ Status check_runs(const RunInfoList& runs);
 /// Also returns FailedPrecondition for another major version of PostgreSQL.
 Status check_manifest(const proto::Manifest& manifest);
 
-StatusOr<StoredManifest> read_manifest(ObjectStore& objects, const std::string& prefix);
-/// Returns NotFound unless the manifest is ACTIVE, or the error of check_not_rolled_back.
+/// `cached_snapshot` saves a request if the manifest still refers to it. The absence of another snapshot is
+/// an error for which is_snapshot_missing holds.
+StatusOr<StoredManifest> read_manifest(ObjectStore& objects, const std::string& prefix,
+                                       const ManifestSnapshotPtr& cached_snapshot = nullptr);
+bool is_snapshot_missing(const Status& status);
+/// Like read_manifest, but returns a manifest whose snapshot is missing without its runs.
+StatusOr<StoredManifest> read_manifest_or_header(ObjectStore& objects, const std::string& prefix);
+/// Returns NotFound unless the manifest is ACTIVE, or the error of check_not_rolled_back. With `known`, a
+/// missing snapshot is a rollback too.
 StatusOr<StoredManifest> read_active_manifest(ObjectStore& objects, const ShardKey& key,
-                                              ManifestVersion known = {});
+                                              ManifestVersion known = {},
+                                              const ManifestSnapshotPtr& cached_snapshot = nullptr);
 /// Writes `manifest` with the next sequence number, if the stored one has `etag` or, without one, does
-/// not exist. Otherwise FailedPrecondition. After any error the write may have happened.
+/// not exist. Otherwise FailedPrecondition. After any error the write may have happened. With `snapshot` it
+/// is stored as an edit.
 StatusOr<StoredManifest> write_manifest(ObjectStore& objects, const std::string& prefix,
-                                        proto::Manifest manifest, const std::optional<std::string>& etag);
+                                        proto::Manifest manifest, const std::optional<std::string>& etag,
+                                        ManifestSnapshotPtr snapshot = nullptr);
+/// The owner's write_manifest after `previous`. If the edit would list more than `max_edit_layer_count`
+/// layers, it uploads a new snapshot first, and unlinks the previous one.
+StatusOr<StoredManifest> commit_manifest(ObjectStore& objects, const ShardKey& key, proto::Manifest manifest,
+                                         const StoredManifest& previous, size_t max_edit_layer_count,
+                                         int64_t now_us);
 
 /// Starts a new generation, which fences every earlier writer and its delayed requests. Returns
 /// PermissionDenied if the manifest has a higher epoch than `owner_epoch`.
@@ -103,8 +121,8 @@ StatusOr<std::vector<std::string>> list_orphaned_objects(ObjectStore& objects, c
                                                          const proto::Manifest& manifest);
 
 absl::flat_hash_set<std::string> get_layer_keys(const RunInfoList& runs);
-/// Returns the keys of the manifest's layers, pending layers and history objects, but not of the layers that
-/// those list.
+/// Returns the keys of the manifest's layers, pending layers, snapshot and history objects, but not of the
+/// layers that those list.
 absl::flat_hash_set<std::string> get_object_keys(const proto::Manifest& manifest);
 
 /// Everything up to here is in the manifest's runs.

@@ -77,6 +77,8 @@ bool apply_compaction(proto::Manifest& manifest, proto::RunInfo run, int64_t now
     pending->mutable_run()->mutable_layers()->MergeFrom(run.layers());
     run = std::move(*pending->mutable_run());
     pending_runs.erase(pending);
+    std::stable_partition(run.mutable_layers()->pointer_begin(), run.mutable_layers()->pointer_end(),
+                          [](const proto::LayerInfo* layer) { return layer->bulk_end_lsn() == 0; });
   }
   if (next_key) {
     proto::PendingRun& extended = *pending_runs.Add();
@@ -131,11 +133,19 @@ void unlink_object(proto::Manifest& manifest, const std::string& key, int64_t no
 }
 
 void unlink_runs(proto::Manifest& manifest, int begin, int end, int64_t now_us) {
-  for (int index = begin; index < end; ++index) {
-    for (const auto& layer : manifest.runs(index).layers())
-      unlink_object(manifest, layer.object_key(), now_us);
-  }
+  const RunInfoList runs(manifest.runs().begin() + begin, manifest.runs().begin() + end);
   manifest.mutable_runs()->DeleteSubrange(begin, end - begin);
+  unlink_layers(manifest, runs, now_us);
+}
+
+void unlink_layers(proto::Manifest& manifest, const RunInfoList& runs, int64_t now_us) {
+  if (runs.empty()) return;
+  absl::flat_hash_set<std::string> skipped_keys = get_layer_keys(manifest.runs());
+  for (const proto::RunInfo& run : runs) {
+    for (const auto& layer : run.layers()) {
+      if (skipped_keys.insert(layer.object_key()).second) unlink_object(manifest, layer.object_key(), now_us);
+    }
+  }
 }
 
 void unlink_history(proto::Manifest& manifest, int count, int64_t now_us) {

@@ -34,6 +34,8 @@ std::optional<int64_t> get_next_expiry_time(const proto::Manifest& manifest, int
 void unlink_object(proto::Manifest& manifest, const std::string& key, int64_t now_us);
 /// Moves the runs [`begin`, `end`) to the unlinked objects.
 void unlink_runs(proto::Manifest& manifest, int begin, int end, int64_t now_us);
+/// Unlinks those layers of `runs` that the manifest's own runs do not list.
+void unlink_layers(proto::Manifest& manifest, const RunInfoList& runs, int64_t now_us);
 
 /// Moves the first `count` history objects to the unlinked objects.
 void unlink_history(proto::Manifest& manifest, int count, int64_t now_us);

@@ -7,7 +7,7 @@ namespace baton::pageserver {
 /// Decides what one page server writes to a shard's manifest, and which objects it may delete. Performs no
 /// I/O and reads no clock; times are Unix times in microseconds.
 ///
-/// The caller writes one proposal at a time, conditionally on get_etag(), and then calls handle_commit. After
+/// The caller writes one proposal at a time, conditionally on its ETag, and then calls handle_commit. After
 /// a failed upload or manifest write it calls release_manifest: the next generation fences a write whose
 /// outcome is unknown, and reuses no object name.
 class ManifestOwner {
@@ -19,7 +19,7 @@ class ManifestOwner {
   [[nodiscard]] bool was_acquired() const { return stored_.manifest.generation() != 0; }
   /// Returns the manifest that this node wrote last, with the orphans that it has found since.
   [[nodiscard]] const proto::Manifest& get_manifest() const { return stored_.manifest; }
-  [[nodiscard]] const std::string& get_etag() const { return stored_.etag; }
+  [[nodiscard]] const StoredManifest& get_stored_manifest() const { return stored_; }
   [[nodiscard]] TimelineId get_family() const { return TimelineId(stored_.manifest.family()); }
 
   /// Whether the manifest is held with another epoch than the catalog's, which is nullopt for a non-owner.

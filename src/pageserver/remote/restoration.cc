@@ -142,6 +142,7 @@ StatusOr<std::vector<std::string>> find_inherited_layers(LayerStore& layers, con
 /// Returns false if the manifest of `key` is missing or has another state.
 StatusOr<bool> has_active_manifest(ObjectStore& objects, const ShardKey& key) {
   const Status status = read_active_manifest(objects, key).status();
+  if (is_snapshot_missing(status)) return true;
   if (!absl::IsNotFound(status)) RETURN_IF_ERROR(status);
   return status.ok();
 }
@@ -219,10 +220,10 @@ class Restoration {
     for (proto::LayerInfo& info : *run.mutable_layers()) {
       if (stored_keys_.contains(info.object_key())) continue;
       // An object that has the old name may be about to be deleted.
-      const std::string object_key =
-          make_layer_key(to_string(key_), {Lsn(run.end_lsn()), generation}, info.id());
-      RETURN_IF_ERROR(copies_.upload_layer(info, object_key));
-      rename_layer(info, object_key);
+      const auto [entry, is_new] = new_keys_by_id_.try_emplace(
+          info.id(), make_layer_key(to_string(key_), {Lsn(run.end_lsn()), generation}, info.id()));
+      if (is_new) RETURN_IF_ERROR(copies_.upload_layer(info, entry->second));
+      rename_layer(info, entry->second);
     }
     return OkStatus();
   }
@@ -255,6 +256,8 @@ class Restoration {
   ShardKey key_;
   const proto::Manifest& stored_;
   absl::flat_hash_set<std::string> stored_keys_;
+  /// Several runs can list one layer.
+  std::map<uint64_t, std::string> new_keys_by_id_;
 };
 
 }  // namespace
@@ -262,7 +265,7 @@ class Restoration {
 StatusOr<proto::Manifest> restore_manifest(LayerStore& layers, const ShardKey& key, proto::Manifest known) {
   ObjectStore& objects = layers.get_objects();
   const TimelineId family(known.family());
-  StatusOr<StoredManifest> stored = read_manifest(objects, to_string(key));
+  StatusOr<StoredManifest> stored = read_manifest_or_header(objects, to_string(key));
   std::optional<std::string> etag;
   if (absl::IsNotFound(stored.status())) {
     stored = StoredManifest();
@@ -272,6 +275,11 @@ StatusOr<proto::Manifest> restore_manifest(LayerStore& layers, const ShardKey& k
   }
   if (stored->manifest.state() == proto::Manifest::DELETED && !stored->manifest.is_creation_aborted())
     return make_error(StatusCode::kNotFound, "{} has been deleted", to_string(key));
+  if (stored->manifest.runs().empty() && etag && stored->manifest.nonce() == known.nonce()) {
+    // Only the snapshot is missing, and `known` has its layers.
+    ASSIGN_OR_RETURN(stored, write_manifest(objects, to_string(key), std::move(known), etag));
+    return std::move(stored->manifest);
+  }
   std::vector<std::string> inherited_keys;
   if (stored->manifest.state() != proto::Manifest::ACTIVE) {
     RETURN_IF_ERROR(adopt_restored_keys(layers, known));
@@ -290,7 +298,7 @@ StatusOr<proto::Manifest> restore_manifest(LayerStore& layers, const ShardKey& k
 
   const uint64_t generation = std::max(known.generation(), manifest.generation()) + 1;
   LayerInfos lost_infos;
-  if (manifest.state() == proto::Manifest::ACTIVE) {
+  if (!manifest.runs().empty()) {
     ASSIGN_OR_RETURN(lost_infos, upload_missing_layers(layers, family, key));
   }
   if (get_uploaded_lsn(manifest) < get_uploaded_lsn(known) ||

@@ -59,6 +59,24 @@ TEST_F(RestorationTest, RestoresAShardThatTheCopyLacks) {
   EXPECT_THAT(list_objects(), testing::IsEmpty());
 }
 
+TEST_F(RestorationTest, RestoresAManifestWhoseSnapshotIsMissing) {
+  for (const bool knows_stored_manifest : {true, false}) {
+    write_run();
+    write_run();
+    const StoredManifest edit =
+        get_value(commit_manifest(*bucket_, kKey, shard_.stored.manifest, shard_.stored, 1, 0));
+    if (knows_stored_manifest) shard_.stored = edit;
+    ASSERT_OK(bucket_->remove({edit.manifest.snapshot_key()}));
+    ASSERT_TRUE(is_rollback(read_stored_manifest()));
+
+    ASSERT_OK(restore());
+
+    EXPECT_OK(read_stored_manifest());
+    expect_cold_content(kKey, shard_.lsn);
+    shard_.acquire();
+  }
+}
+
 class BranchRestorationTest : public RestorationTest {
  protected:
   /// Creates a branch that the bucket then lacks, and that `empty_node_` has no file of.

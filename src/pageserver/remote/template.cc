@@ -12,7 +12,7 @@ namespace baton::pageserver {
 namespace {
 
 /// Increase it when wal::create_template changes; existing tenants keep their template.
-constexpr int kTemplateRevision = 1;
+constexpr int kTemplateRevision = 2;
 
 std::string get_template_prefix() {
   return fmt::format("{}{}-{}", kTemplatePrefix, CATALOG_VERSION_NO, kTemplateRevision);

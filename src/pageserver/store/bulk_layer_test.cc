@@ -1,3 +1,5 @@
+#include "pageserver/remote/branch.h"
+#include "pageserver/store/compaction_policy.h"
 #include "pageserver/testing/test_family.h"
 
 namespace baton::pageserver {
@@ -119,6 +121,84 @@ TEST_F(BulkLayerTest, BranchIgnoresLaterVersionsOfAnInheritedBulkLayer) {
   for (const bool is_base : {false, true}) {
     branch.compact(is_base);
     branch.expect_all_pages(branch.lsn);
+  }
+}
+
+class KeptLayerTest : public FamilyTest {
+ protected:
+  static constexpr uint32_t kPageCount = 4 * kStripeBlockCount;
+
+  KeptLayerTest() {
+    node_.storage.max_layer_bytes = 16 * kKiB;
+    node_.storage.min_bulk_page_count = SIZE_MAX;
+    shard_.set_size(kPageCount);
+    write_base(0, kPageCount, 1);
+  }
+
+  /// Returns the bytes that the new base run has written.
+  uint64_t write_base(uint32_t first_block, uint32_t end_block, size_t record_count) {
+    for (uint32_t block = first_block; block < end_block; ++block)
+      shard_.write_page(make_page_key(block), record_count);
+    BATON_CHECK(shard_.flush().ok());
+    shard_.compact(true);
+    return sum_raw_bytes(shard_.layers.get_remote_runs().back()->get_merged_layers());
+  }
+};
+
+TEST_F(KeptLayerTest, BaseRunRewritesOnlyTheChangedRanges) {
+  for (uint32_t first_block = 0; first_block < 6000; first_block += 1000) {
+    for (uint32_t block = 0; block < kPageCount; block += 50) shard_.write_page(make_page_key(block));
+
+    EXPECT_LT(write_base(first_block, first_block + 300, 40), 1200 * kPageSize);
+  }
+
+  ASSERT_OK(shard_.collect_garbage());
+  EXPECT_LT(shard_.layers.get_remote_runs().back()->get_raw_bytes(), kPageCount * kPageSize * 9 / 8);
+  expect_cold_content(kKey, shard_.lsn);
+}
+
+TEST_F(KeptLayerTest, ChildOfASplitShedsTheOtherChildsPages) {
+  const ShardKey child_key{kKey.timeline, {1, 2}};
+  shard_.write_page(make_page_key(0));
+  ASSERT_OK(shard_.flush());
+  ASSERT_OK(create_split_shard(*bucket_, child_key));
+  TestShard child(node_, child_key);
+  child.acquire();
+  const auto assess = [&] {
+    return assess_base_need(get_current_runs(child.layers.get_remote_runs()), {2, kMiB});
+  };
+  ASSERT_NE(assess(), BaseNeed::kNone);
+
+  child.compact(true);
+
+  EXPECT_LT(child.layers.get_remote_runs().back()->get_raw_bytes(), kPageCount * kPageSize * 51 / 100);
+  expect_cold_content(child_key, shard_.lsn);
+  child.set_size(kPageCount);
+  ASSERT_OK(child.flush());
+  EXPECT_EQ(assess(), BaseNeed::kNone);
+}
+
+TEST_F(KeptLayerTest, HistoryOmitsBaseRunsThatAreLargerThanItsDeltaRuns) {
+  std::vector<Lsn> lsns;
+  for (int round = 0; round < 8; ++round) {
+    ASSERT_GT(write_base(0, 1000, 25), 900 * kPageSize);
+    lsns.push_back(shard_.lsn);
+    shard_.offload_history();
+    ASSERT_OK(shard_.delete_unlinked_objects());
+  }
+
+  auto expected_keys = get_layer_keys(shard_.stored.manifest.runs());
+  int64_t base_count = 0;
+  for (const proto::HistoryInfo& info : shard_.stored.manifest.history()) {
+    const proto::History history = get_value(read_history(*bucket_, info.object_key()));
+    base_count += std::ranges::count_if(history.runs(), &proto::RunInfo::is_base);
+    expected_keys.merge(get_layer_keys(history.runs()));
+  }
+  EXPECT_LE(base_count, 3);
+  EXPECT_THAT(list_objects(to_string(kKey) + "/layer-"), testing::UnorderedElementsAreArray(expected_keys));
+  for (const Lsn lsn : {lsns[2], lsns[6]}) {
+    create_branch(kKey, {TimelineId(lsn.value), {}}, lsn);
+    expect_cold_content({TimelineId(lsn.value), {}}, lsn);
   }
 }
 

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <array>
 #include <deque>
+#include <functional>
 #include <ranges>
 
 #include "pageserver/store/merge_cursor.h"
@@ -105,25 +106,11 @@ class ChainShortener {
   size_t image_count_ = 0;
 };
 
-/// Returns the bulk layers of `runs` in key order, or nullopt if those of two seals overlap.
-std::optional<std::vector<LayerPtr>> collect_bulk_layers(std::span<const RunPtr> runs) {
-  std::vector<LayerPtr> layers;
-  for (const RunPtr& run : runs) {
-    const Run clipped_run = run->clip(run->start_lsn);
-    std::ranges::copy(clipped_run.get_bulk_layers(), std::back_inserter(layers));
-  }
-  std::ranges::stable_sort(layers, {}, &Layer::first_key);
-  const auto overlap = std::ranges::adjacent_find(layers, [](const LayerPtr& first, const LayerPtr& second) {
-    return first->last_key >= second->first_key && first->info.bulk_end_lsn() != second->info.bulk_end_lsn();
-  });
-  return overlap == layers.end() ? std::optional(std::move(layers)) : std::nullopt;
-}
-
-StatusOr<RunStep> finish_step(RunWriter& writer, const MergeCursor& cursor, Run run, LayerSpan bulk_layers) {
+StatusOr<RunStep> finish_step(const RunJob& job, RunWriter& writer, Run run, LayerSpan bulk_layers) {
   ASSIGN_OR_RETURN(const RunPtr written_run, writer.finish(run));
   run.layers = written_run->layers;
-  if (!cursor.get_next_key()) run.layers.insert(run.layers.end(), bulk_layers.begin(), bulk_layers.end());
-  return RunStep{std::make_shared<Run>(std::move(run)), cursor.get_next_key()};
+  run.layers.insert(run.layers.end(), bulk_layers.begin(), bulk_layers.end());
+  return RunStep{std::make_shared<Run>(std::move(run)), job.unit.end_key};
 }
 
 /// A copy of the newest versions of one key.
@@ -171,9 +158,9 @@ Status copy_versions(ChainBuffer& chain, MergeCursor& cursor, RunWriter& writer)
   }
 }
 
-/// Writes the value of the cursor's key as an image if possible.
-Status write_base_value(const RunJob& job, const SparseGrowths& growths, ChainBuffer& chain,
-                        MergeCursor& cursor, RunWriter& writer) {
+/// Writes the value of the cursor's key at `lsn` as an image if possible.
+Status write_base_value(const RunJob& job, Lsn lsn, const SparseGrowths& growths, ChainBuffer& chain,
+                        MergeCursor& cursor, ImageReader& reader, RunWriter& writer) {
   const PageKey& key = cursor.get_key();
   RETURN_IF_ERROR(chain.fill(cursor, SIZE_MAX));
   std::vector<Version>& versions = chain.get_versions();
@@ -183,8 +170,16 @@ Status write_base_value(const RunJob& job, const SparseGrowths& growths, ChainBu
     const bool is_dropped_fork = key.kind == KeyKind::kRelationSize && newest.bytes.empty();
     return is_dropped_fork ? OkStatus() : writer.add_version(key, newest);
   }
-  if (chain.has_base()) {
-    Page page;
+  Page page;
+  const LayerSpan kept_layers = find_layers(job.unit.kept_layers, key);
+  const Lsn kept_lsn = kept_layers.empty() ? Lsn() : Lsn(kept_layers.front()->info.bulk_end_lsn());
+  if (!kept_layers.empty() && (!chain.has_base() || versions.back().lsn <= kept_lsn)) {
+    // The cursor lacks the kept layer's versions of the chain.
+    if (newest.lsn > kept_lsn && needs_image(versions.size(), false) &&
+        reader.try_read(key, lsn, versions.size(), page)) {
+      return writer.add_version(key, make_image(newest.lsn, page));
+    }
+  } else if (chain.has_base()) {
     std::ranges::reverse(versions);
     const Status status = job.storage.redo.rebuild_page(job.view.timeline, key, versions, page);
     if (status.ok()) return writer.add_version(key, make_image(newest.lsn, page));
@@ -195,6 +190,27 @@ Status write_base_value(const RunJob& job, const SparseGrowths& growths, ChainBu
 }
 
 }  // namespace
+
+std::optional<std::vector<LayerPtr>> collect_bulk_layers(std::span<const RunPtr> runs) {
+  std::vector<LayerPtr> layers;
+  for (const RunPtr& run : runs) {
+    const Run clipped_run = run->clip(run->start_lsn);
+    std::ranges::copy(clipped_run.get_bulk_layers(), std::back_inserter(layers));
+  }
+  std::ranges::stable_sort(layers, {}, &Layer::first_key);
+  const auto overlap = std::ranges::adjacent_find(layers, [](const LayerPtr& first, const LayerPtr& second) {
+    return first->last_key >= second->first_key && first->info.bulk_end_lsn() != second->info.bulk_end_lsn();
+  });
+  return overlap == layers.end() ? std::optional(std::move(layers)) : std::nullopt;
+}
+
+RunStep combine_steps(std::span<const RunStep> steps) {
+  Run run = *steps.front().run;
+  for (const RunStep& step : steps.subspan(1))
+    std::ranges::copy(step.run->layers, std::back_inserter(run.layers));
+  std::ranges::stable_partition(run.layers, std::not_fn(&Layer::is_bulk));
+  return {std::make_shared<Run>(std::move(run)), steps.back().next_key};
+}
 
 StatusOr<RunPtr> seal_memtable(const RunJob& job, const Memtable& memtable) {
   constexpr size_t kPrefetchDistance = 16;
@@ -229,9 +245,9 @@ StatusOr<RunStep> merge_runs(const RunJob& job, std::span<const RunPtr> runs) {
   while (true) {
     ASSIGN_OR_RETURN(const bool has_key, cursor.advance_key());
     if (!has_key) {
-      return finish_step(writer, cursor,
+      return finish_step(job, writer,
                          {runs.front()->start_lsn, runs.back()->end_lsn, false, runs.back()->logical_bytes},
-                         bulk_layers ? *bulk_layers : LayerSpan());
+                         bulk_layers && !job.unit.end_key ? *bulk_layers : LayerSpan());
     }
     RETURN_IF_ERROR(chain.fill(cursor, kHistoryImageChainLength));
     std::vector<Version>& versions = chain.get_versions();
@@ -253,9 +269,14 @@ StatusOr<RunStep> build_base_run(const RunJob& job, std::span<const RunPtr> runs
   std::optional<PageKey> size_key;
   std::optional<uint32_t> block_count;
   SparseGrowths growths;
+  ImageReader image_reader(job);
+  auto cut_key = job.unit.cut_keys.begin();
   while (true) {
     ASSIGN_OR_RETURN(const bool has_key, cursor.advance_key());
-    if (!has_key) return finish_step(writer, cursor, {lsn, lsn, true, runs.back()->logical_bytes}, {});
+    if (!has_key)
+      return finish_step(job, writer, {lsn, lsn, true, runs.back()->logical_bytes}, job.unit.kept_layers);
+    for (; cut_key != job.unit.cut_keys.end() && *cut_key <= cursor.get_key(); ++cut_key)
+      RETURN_IF_ERROR(writer.cut_layer());
     if (const PageKey& key = cursor.get_key(); is_relation_page_key(key)) {
       if (std::exchange(size_key, wal::get_size_key(key)) != wal::get_size_key(key)) {
         ASSIGN_OR_RETURN(block_count, reader.read_relation_size(key, lsn));
@@ -269,7 +290,7 @@ StatusOr<RunStep> build_base_run(const RunJob& job, std::span<const RunPtr> runs
       ASSIGN_OR_RETURN(const std::optional<uint32_t> size, reader.read_relation_size(fork, lsn));
       if (!size) continue;
     }
-    RETURN_IF_ERROR(write_base_value(job, growths, chain, cursor, writer));
+    RETURN_IF_ERROR(write_base_value(job, lsn, growths, chain, cursor, image_reader, writer));
   }
 }
 

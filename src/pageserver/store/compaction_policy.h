@@ -18,9 +18,28 @@ using BusyRuns = absl::flat_hash_set<Lsn>;
 /// Returns consecutive delta runs of `runs` to merge, the smallest tier first, or none.
 RunList choose_merge(std::span<const RunPtr> runs, const BusyRuns& busy_runs);
 
-/// Returns whether `current_runs`, which start with a base run, are so much larger than a new base run
-/// would be that it is worth writing.
-bool should_build_base(std::span<const RunPtr> current_runs, uint32_t shard_count,
-                       uint64_t min_garbage_bytes);
+/// Estimates the bytes of `layer` that belong to other shards, because a shard from before a split wrote it.
+uint64_t estimate_foreign_bytes(const Layer& layer, uint32_t shard_count);
+
+/// The base run alone costs a page at most this many block reads.
+inline constexpr size_t kTargetBlockReadCount = 2;
+
+enum class BaseNeed {
+  kNone,
+  kDue,
+  /// Reads are slow or the garbage keeps growing, so the base run gets all threads and no rate limit.
+  kUrgent,
+};
+
+struct BaseTriggers {
+  uint32_t shard_count = 1;
+  uint64_t min_garbage_bytes = 0;
+  /// Block reads beyond kTargetBlockReadCount per page since the last base run.
+  uint64_t excess_read_count = 0;
+};
+
+/// `current_runs` start with a base run. The next one is needed once they are a quarter larger than it would
+/// be, or once the excess reads have cost as much as writing it.
+BaseNeed assess_base_need(std::span<const RunPtr> current_runs, const BaseTriggers& triggers);
 
 }  // namespace baton::pageserver

@@ -201,17 +201,29 @@ TEST(CompactionPolicyTest, UnevenRunsKeepTheRunCountBounded) {
 
 TEST(CompactionPolicyTest, BuildsABaseForGarbageButNotForGrowth) {
   const auto should_build = [](const RunPtr& delta) {
-    return should_build_base(RunList{make_run(0, 1000, 1000), delta}, 1, 100);
+    return assess_base_need(RunList{make_run(0, 1000, 1000), delta}, {1, 100}) != BaseNeed::kNone;
   };
 
   EXPECT_FALSE(should_build(make_run(1000, 50'000, 45'000)));
-  EXPECT_FALSE(should_build(make_run(1000, 1900, 1000)));
-  EXPECT_TRUE(should_build(make_run(1000, 2000, 1000)));
+  EXPECT_FALSE(should_build(make_run(1000, 1240, 1000)));
+  EXPECT_TRUE(should_build(make_run(1000, 1250, 1000)));
   EXPECT_TRUE(should_build(make_run(1000, 1001, 300)));
 }
 
 TEST(CompactionPolicyTest, BaseLargerThanItsRelationsIsNotRebuiltForEverySeal) {
-  EXPECT_FALSE(should_build_base(RunList{make_run(0, 1000, 10), make_run(1000, 1200, 10)}, 1, 100));
+  EXPECT_EQ(assess_base_need(RunList{make_run(0, 1000, 10), make_run(1000, 1200, 10)}, {1, 100}),
+            BaseNeed::kNone);
+}
+
+TEST(CompactionPolicyTest, ReadsCauseABaseOnceTheyHaveCostAsMuch) {
+  const auto assess = [](uint64_t delta_bytes, uint64_t excess_read_count) {
+    return assess_base_need(RunList{make_run(0, kGiB, kGiB), make_run(kGiB, kGiB + delta_bytes, kGiB)},
+                            {1, kMiB, excess_read_count});
+  };
+
+  EXPECT_EQ(assess(8 * kMiB, 1000), BaseNeed::kNone);
+  EXPECT_EQ(assess(8 * kMiB, 20'000), BaseNeed::kUrgent);
+  EXPECT_EQ(assess(kKiB, 1'000'000), BaseNeed::kNone);
 }
 
 TEST(CompactionPolicyTest, SkipsBusyRuns) {

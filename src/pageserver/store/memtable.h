@@ -53,6 +53,8 @@ class Memtable final : public wal::VersionSink {
 
   /// Ignores the keys of other shards.
   void add_version(const PageKey& key, const Version& version) override;
+  /// Records that a version of another shard was withheld from add_version.
+  void mark_ignored_version() { has_ignored_version_ = true; }
   /// Makes every added version visible to readers.
   void publish();
   /// Adds the state from which ingest resumes. No version may follow.

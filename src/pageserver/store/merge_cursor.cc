@@ -6,23 +6,30 @@ namespace baton::pageserver {
 
 MergeCursor::MergeCursor(const RunJob& job, std::span<const RunPtr> runs, bool should_read_bulk_layers)
     : job_(job) {
-  for (const RunPtr& run : runs) {
-    cursors_.emplace_back(job.storage.layers, run, run->get_merged_layers(), job.start_key);
-    if (should_read_bulk_layers && !run->get_bulk_layers().empty())
-      cursors_.emplace_back(job.storage.layers, run, run->get_bulk_layers(), job.start_key);
+  const CompactionUnit& unit = job.unit;
+  const auto is_skipped = [&](const LayerPtr& layer) {
+    const LayerSpan kept_layers = find_layers(unit.kept_layers, layer->first_key);
+    return (layer->is_bulk() && !should_read_bulk_layers) || layer->last_key < unit.start_key ||
+           (unit.end_key && layer->first_key >= *unit.end_key) ||
+           (!kept_layers.empty() && kept_layers.front()->info.id() == layer->info.id());
+  };
+  for (const RunPtr& input : runs) {
+    const auto run = std::make_shared<Run>(*input);
+    std::erase_if(run->layers, is_skipped);
+    for (const LayerSpan layers : {run->get_merged_layers(), run->get_bulk_layers()}) {
+      if (!layers.empty()) cursors_.emplace_back(job.storage.layers, run, layers, unit.start_key);
+    }
   }
 }
 
 StatusOr<bool> MergeCursor::advance_key() {
   if (job_.is_cancelled != nullptr && *job_.is_cancelled)
     return absl::CancelledError("the merge was cancelled");
-  const bool is_first_key = !key_;
   do {
     RETURN_IF_ERROR(move_to_next_key());
-  } while (key_ && !is_stored_by_shard(*key_, job_.view.shard));
-  uint64_t input_bytes = 0;
-  for (const RunCursor& cursor : cursors_) input_bytes += cursor.get_decoded_bytes();
-  return key_ && (is_first_key || input_bytes < job_.max_input_bytes);
+    if (!key_ || (job_.unit.end_key && *key_ >= *job_.unit.end_key)) return false;
+  } while (!is_stored_by_shard(*key_, job_.view.shard));
+  return true;
 }
 
 Status MergeCursor::move_to_next_key() {

@@ -9,19 +9,18 @@
 
 namespace baton::pageserver {
 
-/// Yields the versions of several runs by key, newest first, within the job's shard and step.
+/// Yields the versions of several runs by key, newest first, within the job's shard and unit. Omits
+/// the unit's kept layers.
 class MergeCursor {
  public:
   MergeCursor(const RunJob& job, std::span<const RunPtr> runs, bool should_read_bulk_layers);
 
-  /// Skips the rest of the current key, and returns false at the end of the runs or of the step.
+  /// Skips the rest of the current key, and returns false at the end of the runs or of the unit.
   StatusOr<bool> advance_key();
   /// Returns the key's next version, valid until the next call, or null.
   StatusOr<const Version*> read_version();
 
   [[nodiscard]] const PageKey& get_key() const { return *key_; }
-  /// After advance_key has returned false: where the next step starts, unless the runs have ended.
-  [[nodiscard]] const std::optional<PageKey>& get_next_key() const { return key_; }
 
  private:
   Status move_to_next_key();

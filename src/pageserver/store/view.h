@@ -19,6 +19,9 @@ struct View {
   RunList runs;
   /// Oldest first. They may overlap the runs.
   std::vector<MemtablePtr> memtables;
+  /// The part of the next base run that has been written, or null. It has the keys below `pending_end_key`.
+  RunPtr pending_base;
+  PageKey pending_end_key;
 };
 
 using ViewPtr = std::shared_ptr<const View>;
@@ -32,6 +35,8 @@ class Redo {
   [[nodiscard]] virtual bool is_blocking(const PageKey& key, std::span<const Version> versions) const = 0;
 };
 
+inline constexpr uint64_t kMaxKeptGarbagePercent = 12;
+
 /// What reading and writing any timeline's layers takes. All members are thread-safe.
 struct Storage {
   LayerStore& layers;
@@ -40,6 +45,8 @@ struct Storage {
   uint64_t max_layer_bytes = 0;
   /// A seal writes bulk layers for each dense range of this many new pages.
   size_t min_bulk_page_count = SIZE_MAX;
+  /// A base run rewrites a layer once the garbage in its key range reaches this share of its size.
+  uint64_t max_kept_garbage_percent = kMaxKeptGarbagePercent;
 };
 
 }  // namespace baton::pageserver

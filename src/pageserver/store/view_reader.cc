@@ -15,6 +15,16 @@ constexpr size_t kMaxRetainedBlockCount = 64;
 /// How many buffers a chain searches for a block that the previous chain decoded.
 constexpr ptrdiff_t kBlockSearchDistance = 4;
 
+/// Returns the view's pending base run if it has `key` at `lsn`. While its layers are still being downloaded,
+/// its inputs are the better source.
+const Run* find_pending_base(const View& view, const PageKey& key, Lsn lsn) {
+  const Run* run = view.pending_base.get();
+  if (run == nullptr || key >= view.pending_end_key || lsn < run->end_lsn || !is_relation_page_key(key))
+    return nullptr;
+  const auto is_downloaded = [](const LayerPtr& layer) { return LayerStore::is_downloaded(*layer); };
+  return std::ranges::all_of(find_layers(run->get_merged_layers(), key), is_downloaded) ? run : nullptr;
+}
+
 }  // namespace
 
 /// The versions that make up one value, newest first, with the buffers that hold them.
@@ -63,14 +73,14 @@ struct ViewReader::Chain {
 
   /// Adjacent pages are often in the same blocks, so a buffer that an earlier chain filled is reused as it
   /// is.
-  StatusOr<std::string_view> read_block(LayerStore& store, const Layer& layer, const LayerIndex& index,
-                                        size_t block_index, IoMode mode) {
+  StatusOr<std::string_view> read_block(ViewReader& reader, const LayerPtr& layer, const LayerIndex& index,
+                                        size_t block_index) {
     if (block_count == blocks.size()) blocks.emplace_back();
     const auto position = blocks.begin() + static_cast<ptrdiff_t>(block_count++);
     const auto end = position + std::min(blocks.end() - position, kBlockSearchDistance);
     const auto match = std::find_if(position, end, [&](const std::unique_ptr<Block>& block) {
-      return block && !block->content.empty() && block->layer_id == layer.info.id() &&
-             block->index == block_index;
+      return block && !block->content.empty() && block->layer_id == layer->info.id() &&
+             block->offset == index.get_offset(block_index);
     });
     if (match != end) std::iter_swap(position, match);
     if (!*position) *position = std::make_unique<Block>();
@@ -78,16 +88,19 @@ struct ViewReader::Chain {
     if (match == end) {
       ++decoded_block_count;
       block.content = {};
-      ASSIGN_OR_RETURN(block.content, store.read_block(layer, index, block_index, mode, block.buffer));
-      block.layer_id = layer.info.id();
-      block.index = block_index;
+      block.layer_id = layer->info.id();
+      ASSIGN_OR_RETURN(const std::string_view stored,
+                       reader.read_range(layer, index.get_block_range(block_index)));
+      ASSIGN_OR_RETURN(block.content,
+                       decode_block(block.layer_id, index.get_block(block_index), stored, block.buffer));
+      block.offset = index.get_offset(block_index);
     }
     return block.content;
   }
 
   struct Block {
     uint64_t layer_id = 0;
-    size_t index = 0;
+    uint64_t offset = 0;
     std::string buffer;
     /// Within `buffer`; empty after a failed read.
     std::string_view content;
@@ -109,42 +122,55 @@ struct ViewReader::Chain {
   size_t layer_count = 0;
 };
 
-Status fetch_missing_range(LayerStore& store, const MissingRange& range) {
-  if (!range.index) return store.get_index(*range.layer, IoMode::kRemote).status();
-  std::string buffer;
-  return store.read_block(*range.layer, *range.index, range.block_index, IoMode::kRemote, buffer).status();
+StatusOr<std::string_view> ViewReader::read_range(const LayerPtr& layer, const LayerRange& range) {
+  if (!fetched_ranges_.empty()) {
+    const auto entry = fetched_ranges_.find(std::tuple(layer->info.id(), range.offset, range.size_bytes));
+    if (entry != fetched_ranges_.end()) return std::string_view(entry->second.get(), range.size_bytes);
+  }
+  StatusOr<std::string_view> bytes = storage_.layers.read_range(*layer, range, mode_);
+  if (is_miss(bytes.status())) missing_ranges_.push_back({range, layer});
+  return bytes;
 }
 
-Status ViewReader::handle_layer_error(const Status& error, MissingRange range, Chain& chain) {
-  if (!is_miss(error) || mode_ != IoMode::kLocal) return error;
-  // The search continues in older runs, so that one round of downloads serves the whole chain.
-  missing_ranges_.push_back(std::move(range));
-  chain.has_miss = true;
-  return OkStatus();
+StatusOr<const LayerIndex*> ViewReader::get_index(const LayerPtr& layer) {
+  auto& [indexed_layer, found_index] = indexes_[layer->info.id() % indexes_.size()];
+  if (indexed_layer == layer.get()) return found_index.get();
+  IndexPtr index = storage_.layers.get_cache().find_index(*layer->file);
+  if (!index) {
+    ASSIGN_OR_RETURN(const std::string_view bytes, read_range(layer, get_index_range(layer->info)));
+    ASSIGN_OR_RETURN(index, storage_.layers.load_index(*layer, bytes));
+  }
+  indexed_layer = layer.get();
+  found_index = std::move(index);
+  return found_index.get();
+}
+
+StatusOr<bool> ViewReader::collect_from_blocks(const LayerPtr& layer, const LayerIndex& index, Chain& chain) {
+  for (size_t block_index = index.find_block(chain.key, chain.max_lsn); block_index < index.get_block_count();
+       ++block_index) {
+    ASSIGN_OR_RETURN(const std::string_view block, chain.read_block(*this, layer, index, block_index));
+    BlockCursor cursor(block);
+    while (cursor.advance()) {
+      const auto order = cursor.get_key() <=> chain.key;
+      if (order > 0 || (order == 0 && !chain.add_version(cursor.get_version()))) return false;
+    }
+    RETURN_IF_ERROR(cursor.check_end());
+  }
+  return true;
 }
 
 Status ViewReader::collect_from_layer(const LayerPtr& layer, Chain& chain) {
   ++chain.layer_count;
-  auto& [indexed_layer, found_index] = indexes_[layer->info.id() % indexes_.size()];
-  if (indexed_layer != layer.get()) {
-    StatusOr<IndexPtr> result = storage_.layers.get_index(*layer, mode_);
-    if (!result.ok()) return handle_layer_error(result.status(), {layer}, chain);
-    indexed_layer = layer.get();
-    found_index = *std::move(result);
-  }
-  const LayerIndex& index = *found_index;
-  if (!index.may_contain(chain.key_hash)) return OkStatus();
-
-  for (size_t block_index = index.find_block(chain.key, chain.max_lsn); block_index < index.get_block_count();
-       ++block_index) {
-    const auto block = chain.read_block(storage_.layers, *layer, index, block_index, mode_);
-    if (!block.ok()) return handle_layer_error(block.status(), {layer, found_index, block_index}, chain);
-    BlockCursor cursor(*block);
-    while (cursor.advance()) {
-      const auto order = cursor.get_key() <=> chain.key;
-      if (order > 0 || (order == 0 && !chain.add_version(cursor.get_version()))) return OkStatus();
-    }
-    RETURN_IF_ERROR(cursor.check_end());
+  ASSIGN_OR_RETURN(const LayerIndex* index, get_index(layer));
+  if (!index->may_contain(chain.key_hash)) return OkStatus();
+  if (!index->is_summary()) return collect_from_blocks(layer, *index, chain).status();
+  for (size_t segment = index->find_block(chain.key, chain.max_lsn); segment < index->get_block_count();
+       ++segment) {
+    ASSIGN_OR_RETURN(const std::string_view bytes,
+                     read_range(layer, index->get_segment_range(layer->info, segment)));
+    ASSIGN_OR_RETURN(const bool can_continue,
+                     collect_from_blocks(layer, index->decode_segment(segment, bytes), chain));
+    if (!can_continue) break;
   }
   return OkStatus();
 }
@@ -152,7 +178,11 @@ Status ViewReader::collect_from_layer(const LayerPtr& layer, Chain& chain) {
 Status ViewReader::collect_from_layers(LayerSpan layers, Lsn start_lsn, Chain& chain) {
   chain.source_start_lsn = start_lsn;
   for (const LayerPtr& layer : layers) {
-    if (!chain.is_complete && chain.max_lsn > start_lsn) RETURN_IF_ERROR(collect_from_layer(layer, chain));
+    if (chain.is_complete || chain.max_lsn <= start_lsn) break;
+    const Status status = collect_from_layer(layer, chain);
+    // After a miss the search continues, so that one round of I/O serves the whole chain.
+    chain.has_miss |= is_miss(status);
+    if (!is_miss(status)) RETURN_IF_ERROR(status);
   }
   return OkStatus();
 }
@@ -186,8 +216,11 @@ Status ViewReader::collect_chain(const PageKey& key, Lsn lsn, Chain& chain) {
     while (entry != nullptr && chain.add_version(entry->get_version())) entry = entry->previous;
     chain.skip_to(chain.source_start_lsn);
   }
-  for (const RunPtr& run : std::views::reverse(view_.runs)) {
+  const Run* pending_base = find_pending_base(view_, key, lsn);
+  for (const RunPtr& listed_run : std::views::reverse(view_.runs)) {
     if (chain.complete_from_cache()) break;
+    const bool is_replaced = pending_base != nullptr && listed_run->end_lsn == pending_base->end_lsn;
+    const Run* run = is_replaced ? pending_base : listed_run.get();
     if (!run->is_visible_at(chain.max_lsn)) continue;
     chain.skip_to(run->end_lsn);
     RETURN_IF_ERROR(collect_from_run(*run, chain));
@@ -205,6 +238,9 @@ Status ViewReader::read_page(const PageKey& key, Lsn lsn, std::span<char, kPageS
                              const SparseGrowths& growths, bool should_cache) {
   Chain& chain = Chain::get_thread_instance();
   RETURN_IF_ERROR(collect_chain(key, lsn, chain));
+  // The whole batch will be read again.
+  if (!missing_ranges_.empty()) return make_miss();
+  block_read_count_ += chain.block_count;
   std::vector<Version>& versions = chain.versions;
   if (versions.empty() || growths.is_obsolete(key.block, versions.front().lsn)) {
     std::ranges::fill(page, 0);
@@ -240,10 +276,11 @@ Status ViewReader::read_pages(std::span<const PageKey> keys, Lsn lsn, char* outp
   std::optional<PageKey> size_key;
   uint32_t block_count = 0;
   SparseGrowths growths;
-  // IoMode::kLocal continues after a miss, to report the missing ranges of the whole batch.
+  block_read_count_ = 0;
+  // The loop continues after a missing range, to report those of the whole batch.
   const auto should_stop = [&](const Status& status) {
     if (!status.ok()) result = status;
-    return !status.ok() && (!is_miss(status) || mode_ != IoMode::kLocal);
+    return !status.ok() && (!is_miss(status) || missing_ranges_.empty());
   };
   for (const PageKey& key : keys) {
     const std::span<char, kPageSize> page(std::exchange(output, output + kPageSize), kPageSize);

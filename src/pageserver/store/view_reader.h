@@ -1,26 +1,23 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include <algorithm>
 #include <array>
 #include <optional>
 #include <span>
 #include <string>
+#include <tuple>
 #include <vector>
 
 #include "pageserver/store/view.h"
 
 namespace baton::pageserver {
 
-/// A part of a layer that is not in the disk cache.
-struct MissingRange {
+/// A part of a layer that a read could not obtain in its IoMode.
+struct MissingRange : LayerRange {
   LayerPtr layer;
-  /// Null if the index itself is missing.
-  IndexPtr index;
-  size_t block_index = 0;
 };
-
-/// Downloads `range` into the cache. Blocks.
-Status fetch_missing_range(LayerStore& store, const MissingRange& range);
 
 /// The sparse extensions of one fork; see wal::get_sparse_growth_key.
 struct SparseGrowths {
@@ -64,8 +61,18 @@ class ViewReader {
   /// Returns the newest version of a key that has only images.
   StatusOr<std::optional<Value>> read_image(const PageKey& key, Lsn lsn);
 
-  /// What IoMode::kLocal reads lacked, including what they would probably have needed next.
+  /// What the reads that missed have lacked, including what they would probably have needed next.
   std::vector<MissingRange> take_missing_ranges() { return std::exchange(missing_ranges_, {}); }
+  /// Later reads use the verified `bytes` of `range`, whether or not the disk cache has them.
+  void add_fetched_range(const MissingRange& range, std::shared_ptr<const char> bytes) {
+    fetched_ranges_[{range.layer->info.id(), range.offset, range.size_bytes}] = std::move(bytes);
+  }
+  void set_mode(IoMode mode) { mode_ = mode; }
+  [[nodiscard]] bool has_waited_for_io() const {
+    return !fetched_ranges_.empty() || mode_ != IoMode::kNonBlocking;
+  }
+  /// The sum, over the pages of the last read_pages, of the blocks that each is built from.
+  [[nodiscard]] size_t get_block_read_count() const { return block_read_count_; }
 
  private:
   struct Chain;
@@ -79,13 +86,21 @@ class ViewReader {
   /// Collects the versions above `start_lsn`.
   Status collect_from_layers(LayerSpan layers, Lsn start_lsn, Chain& chain);
   Status collect_from_layer(const LayerPtr& layer, Chain& chain);
-  Status handle_layer_error(const Status& error, MissingRange range, Chain& chain);
+  /// Returns whether the chain can continue after the last block of `index`.
+  StatusOr<bool> collect_from_blocks(const LayerPtr& layer, const LayerIndex& index, Chain& chain);
+  /// The result may be a summary, and is valid until the next call.
+  StatusOr<const LayerIndex*> get_index(const LayerPtr& layer);
+  /// As LayerStore::read_range.
+  StatusOr<std::string_view> read_range(const LayerPtr& layer, const LayerRange& range);
   void cache_value(const Chain& chain, Lsn version_lsn, Lsn lsn, std::string_view value);
 
   const Storage& storage_;
   const View& view_;
   IoMode mode_;
   std::vector<MissingRange> missing_ranges_;
+  /// By layer id, offset and size.
+  absl::flat_hash_map<std::tuple<uint64_t, uint64_t, uint64_t>, std::shared_ptr<const char>> fetched_ranges_;
+  size_t block_read_count_ = 0;
   /// The indexes that earlier pages of a batch used, by layer id. A lookup in the shared cache writes to
   /// memory that all serving threads use.
   std::array<std::pair<const Layer*, IndexPtr>, 32> indexes_;

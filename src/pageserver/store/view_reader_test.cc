@@ -111,7 +111,7 @@ TEST_F(ViewReaderTest, ColdReadReportsTheMissingRangesOfAllRunsAtOnce) {
   for (ViewReader reader(node.storage, *view, IoMode::kLocal);
        is_miss(reader.read_pages({&page, 1}, shard_.lsn, bytes.data()));) {
     for (const MissingRange& range : reader.take_missing_ranges())
-      ASSERT_OK(fetch_missing_range(node.layers, range));
+      ASSERT_OK(node.layers.read_range(*range.layer, range, IoMode::kRemote));
     ASSERT_LE(++round_count, 2);
   }
 

@@ -73,6 +73,7 @@ class SimulatedFamily {
   SimulatedStore store{scheduler, [this](const std::string& key) { violation.Update(check_change(key)); }};
   const int64_t retention_us = 1 + scheduler.draw_integer(8000);
   const int64_t deletion_delay_us = scheduler.draw_boolean(50) ? 0 : 500;
+  const size_t max_edit_layer_count = 1 + scheduler.draw_integer(6);
   std::deque<SimulatedTenant> tenants;
   /// Objects that were written after the deletion of their shard had begun, and that no call of
   /// remove_late_uploads has listed. Only the sweep of a tombstone removes them.

@@ -66,8 +66,10 @@ class SimulatedOwner {
   }
 
   Status commit_manifest(proto::Manifest manifest) {
-    ASSIGN_OR_RETURN(StoredManifest stored,
-                     write_manifest(family_.store, to_string(key_), std::move(manifest), owner_.get_etag()));
+    ASSIGN_OR_RETURN(
+        StoredManifest stored,
+        pageserver::commit_manifest(family_.store, key_, std::move(manifest), owner_.get_stored_manifest(),
+                                    family_.max_edit_layer_count, get_time_us()));
     owner_.handle_commit(std::move(stored));
     return OkStatus();
   }

@@ -33,7 +33,7 @@ class DigestRedo final : public Redo {
   Status rebuild_page(TimelineId, const PageKey& key, std::span<const Version> versions,
                       std::span<char, kPageSize> page) override {
     if (key == failing_key) return absl::DataLossError("injected redo failure");
-    max_chain_length = std::max(max_chain_length, versions.size());
+    max_chain_length = std::max(max_chain_length.load(), versions.size());
     uint64_t digest = 0;
     for (const Version& version : versions) {
       if (version.kind != VersionKind::kImage) {
@@ -49,7 +49,7 @@ class DigestRedo final : public Redo {
   [[nodiscard]] bool is_blocking(const PageKey&, std::span<const Version>) const override { return false; }
 
   std::optional<PageKey> failing_key;
-  size_t max_chain_length = 0;
+  std::atomic<size_t> max_chain_length = 0;
 };
 
 using BucketPtr = std::shared_ptr<object_store::MemoryStore>;
@@ -93,6 +93,11 @@ class TestShard {
     layers.reset_memtables(lsn);
   }
 
+  void add_version(const PageKey& page, VersionKind kind, std::string_view bytes) {
+    lsn = lsn + 8;
+    layers.get_active_memtable().add_version(page, {lsn, kind, bytes});
+    layers.get_active_memtable().publish();
+  }
   void set_size(uint32_t block_count, uint32_t relation = 16384) {
     add_version(wal::get_size_key(make_page_key(0, relation)), VersionKind::kImage, view_bytes(block_count));
   }
@@ -164,7 +169,7 @@ class TestShard {
     while (run_compaction_step(is_base, max_input_bytes)) continue;
   }
   /// Starts or continues the manifest's only pending run. Returns whether it is still incomplete.
-  bool run_compaction_step(bool is_base, uint64_t max_input_bytes) {
+  bool run_compaction_step(bool is_base, uint64_t max_input_bytes, size_t unit_count = 1) {
     const ViewPtr view = layers.make_view();
     auto runs = get_current_runs(layers.get_remote_runs());
     PageKey start_key;
@@ -174,10 +179,15 @@ class TestShard {
     }
     if (runs.size() < 2) return false;
     const ObjectOrigin origin{runs.back()->end_lsn, stored.manifest.generation()};
-    const RunJob job{node_.storage,  *view,   make_uploader(node_.layers, to_string(key), origin),
-                     true,           nullptr, start_key,
-                     max_input_bytes};
-    const RunStep step = get_value(is_base ? build_base_run(job, runs) : merge_runs(job, runs.subspan(1)));
+    if (!is_base) runs = runs.subspan(1);
+    std::vector<RunStep> steps;
+    for (const CompactionUnit& unit :
+         get_value(plan_step(node_.storage, *view, runs, {start_key, max_input_bytes, unit_count}))) {
+      const RunJob job{node_.storage, *view,   make_uploader(node_.layers, to_string(key), origin),
+                       true,          nullptr, unit};
+      steps.push_back(get_value(is_base ? build_base_run(job, runs) : merge_runs(job, runs)));
+    }
+    const RunStep step = combine_steps(steps);
     proto::Manifest manifest = stored.manifest;
     BATON_CHECK(apply_compaction(manifest, step.run->encode(), now_us, start_key, step.next_key) &&
                 commit(manifest).ok());
@@ -234,12 +244,6 @@ class TestShard {
   std::map<PageKey, std::map<Lsn, uint64_t>> history;
 
  private:
-  void add_version(const PageKey& page, VersionKind kind, std::string_view bytes) {
-    lsn = lsn + 8;
-    layers.get_active_memtable().add_version(page, {lsn, kind, bytes});
-    layers.get_active_memtable().publish();
-  }
-
   TestNode& node_;
 };
 

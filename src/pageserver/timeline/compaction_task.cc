@@ -1,5 +1,7 @@
 #include <spdlog/spdlog.h>
 
+#include <mutex>
+
 #include "pageserver/low_priority.h"
 #include "pageserver/store/compaction.h"
 #include "pageserver/timeline/tasks.h"
@@ -13,9 +15,9 @@ constexpr size_t kMaxJobCount = 2;
 /// A shard with more current runs is behind with its merges.
 constexpr size_t kMaxLowPriorityRunCount = 4 * kMergeWidth;
 constexpr Duration kFailureDelay = 10s;
-/// The input of one step, in memtable sizes. A restart or an outage repeats at most one step, and other
-/// shards get a turn after each.
-constexpr uint64_t kStepSizeFactor = 16;
+/// The input of one unit, in memtable sizes. A step runs its units in parallel and commits them together. A
+/// restart or an outage repeats at most one step, and other shards get a turn after each unit.
+constexpr uint64_t kUnitSizeFactor = 8;
 /// Garbage below this many memtable sizes never justifies a base run.
 constexpr uint64_t kMinGarbageFactor = 2;
 
@@ -26,6 +28,13 @@ struct Plan {
   RunList inputs;
   PageKey start_key;
 };
+
+BaseNeed get_base_need(const Timeline& timeline) {
+  return assess_base_need(
+      get_current_runs(timeline.layers.get_remote_runs()),
+      {timeline.key.shard.count, kMinGarbageFactor * timeline.context.options.memtable_bytes,
+       timeline.compaction.excess_read_count});
+}
 
 std::vector<Plan> list_pending_plans(const LayerSet& layers) {
   std::vector<Plan> plans;
@@ -66,8 +75,7 @@ Plan choose_job(const Timeline& timeline) {
   }
   if (!resumed_plan.inputs.empty() && timeline.compaction.job_count == 0) return resumed_plan;
   const auto runs = get_current_runs(timeline.layers.get_remote_runs());
-  const uint64_t min_garbage_bytes = kMinGarbageFactor * timeline.context.options.memtable_bytes;
-  if (!is_building_base && should_build_base(runs, timeline.key.shard.count, min_garbage_bytes)) {
+  if (!is_building_base && get_base_need(timeline) != BaseNeed::kNone) {
     // Merges finish first, because they replace the inputs.
     return reserved_runs.empty() ? Plan{JobKind::kBase, {runs.begin(), runs.end()}} : resumed_plan;
   }
@@ -76,47 +84,75 @@ Plan choose_job(const Timeline& timeline) {
 }
 
 /// Uploads each file as it is completed, so that a job of any size fits in the cache.
-StatusOr<RunStep> compact_remote_runs(const Timeline& timeline, const Plan& plan, const View& view,
-                                      uint64_t generation, uint64_t rate_bytes) {
-  Context& context = timeline.context;
-  const ObjectOrigin origin{plan.inputs.back()->end_lsn, generation};
+Task<StatusOr<RunStep>> compact_remote_runs(Timeline* timeline, const Plan* plan, const View* view,
+                                            uint64_t generation, bool is_keeping_up) {
+  Context& context = timeline->context;
+  FairPool& pool = context.compaction_pool;
+  const StepLimits limits{plan->start_key, kUnitSizeFactor * context.options.memtable_bytes,
+                          is_keeping_up ? 1 : context.options.compaction_thread_count};
+  CO_ASSIGN_OR_RETURN(const std::vector<CompactionUnit> units, co_await pool.run(view->timeline, [&] {
+    return plan_step(context.storage, *view, plan->inputs, limits);
+  }));
+
+  const std::string prefix = to_string(timeline->key);
+  const ObjectOrigin origin{plan->inputs.back()->end_lsn, generation};
+  const auto upload =
+      make_uploader(context.layers, prefix, origin,
+                    is_keeping_up ? timeline->transfer_rate.get_limit_bytes(Clock::now()) : 0);
+  std::mutex mutex;
   std::vector<std::string> object_keys;
-  const auto upload = make_uploader(context.layers, to_string(timeline.key), origin, rate_bytes);
   const auto handle_layer = [&](const LayerPtr& layer) {
-    object_keys.push_back(make_layer_key(to_string(timeline.key), origin, layer->info.id()));
+    {
+      const std::lock_guard lock(mutex);
+      object_keys.push_back(make_layer_key(prefix, origin, layer->info.id()));
+    }
     return upload(layer);
   };
-  const RunJob job{.storage = context.storage,
-                   .view = view,
-                   .handle_layer = handle_layer,
-                   .is_cancelled = &timeline.compaction.is_cancelled,
-                   .start_key = plan.start_key,
-                   .max_input_bytes = kStepSizeFactor * context.options.memtable_bytes};
-  auto step = plan.kind == JobKind::kBase ? build_base_run(job, plan.inputs) : merge_runs(job, plan.inputs);
-  if (step.ok() && timeline.compaction.is_cancelled) {
-    step->run->discard_files();
-    step = absl::CancelledError("the compaction was cancelled");
+  std::vector<Task<StatusOr<RunStep>>> writes;
+  writes.reserve(units.size());
+  for (const CompactionUnit& unit : units) {
+    writes.push_back(pool.run(view->timeline, [&, unit] {
+      const LowPriority priority(is_keeping_up);
+      const RunJob job{context.storage, *view, handle_layer, true, &timeline->compaction.is_cancelled, unit};
+      return plan->kind == JobKind::kBase ? build_base_run(job, plan->inputs) : merge_runs(job, plan->inputs);
+    }));
   }
+  Status status;
+  std::vector<RunStep> steps;
+  for (StatusOr<RunStep>& step : co_await await_all(std::move(writes))) {
+    status.Update(step.status());
+    if (step.ok()) steps.push_back(*std::move(step));
+  }
+  if (timeline->compaction.is_cancelled) status.Update(absl::CancelledError("the compaction was cancelled"));
+  if (status.ok()) co_return combine_steps(steps);
+  for (const RunStep& step : steps) step.run->discard_files();
   // No manifest lists them. What this leaves behind, the next generation finds.
-  if (!step.ok() && !object_keys.empty()) context.objects->remove(object_keys).IgnoreError();
-  return step;
+  if (!object_keys.empty())
+    (co_await pool.run(view->timeline, [&] { return context.objects->remove(object_keys); })).IgnoreError();
+  co_return status;
+}
+
+Task<StatusOr<RunStep>> write_step(Timeline* timeline, const Plan* plan, uint64_t generation) {
+  Context& context = timeline->context;
+  View view = *timeline->layers.make_view();
+  // A long job would keep them in memory.
+  view.memtables.clear();
+  const bool has_few_runs = get_current_runs(view.runs).size() <= kMaxLowPriorityRunCount;
+  if (plan->kind != JobKind::kLocalMerge) {
+    const bool is_keeping_up = has_few_runs && get_base_need(*timeline) != BaseNeed::kUrgent;
+    co_return co_await compact_remote_runs(timeline, plan, &view, generation, is_keeping_up);
+  }
+  co_return co_await context.compaction_pool.run(view.timeline, [&] {
+    const LowPriority priority(has_few_runs);
+    return merge_runs({context.storage, view, make_syncer(context.layers), false}, plan->inputs);
+  });
 }
 
 Task<> run_job(TimelinePtr timeline, Plan plan) {
   static auto& written_bytes = metrics::get_counter("baton_pageserver_compacted_bytes_total",
                                                     "Uncompressed bytes written by compaction");
-  Context& context = timeline->context;
   const uint64_t generation = timeline->sync.owner.get_generation();
-  // Without memtables, which a long job would keep in memory.
-  const View view{timeline->key.timeline, timeline->key.shard, timeline->layers.get_all_runs()};
-  const bool is_keeping_up = get_current_runs(view.runs).size() <= kMaxLowPriorityRunCount;
-  const uint64_t rate_bytes = is_keeping_up ? timeline->transfer_rate.get_limit_bytes(Clock::now()) : 0;
-  const StatusOr<RunStep> step = co_await context.compaction_pool.run(timeline->key.timeline, [&] {
-    const LowPriority priority(is_keeping_up);
-    if (plan.kind != JobKind::kLocalMerge)
-      return compact_remote_runs(*timeline, plan, view, generation, rate_bytes);
-    return merge_runs({context.storage, view, make_syncer(context.layers), false}, plan.inputs);
-  });
+  const StatusOr<RunStep> step = co_await write_step(timeline.get(), &plan, generation);
   if (!step.ok()) {
     if (!absl::IsCancelled(step.status())) {
       spdlog::warn("{}: compaction failed: {}", to_string(timeline->key), step.status());
@@ -127,6 +163,7 @@ Task<> run_job(TimelinePtr timeline, Plan plan) {
     co_return timeline->finish_compaction(plan.inputs);
   }
   written_bytes.Increment(static_cast<double>(sum_raw_bytes(step->run->get_merged_layers())));
+  if (plan.kind == JobKind::kBase && !step->next_key) timeline->compaction.excess_read_count = 0;
   if (plan.kind == JobKind::kLocalMerge) {
     timeline->add_local_run(step->run);
   } else if (timeline->is_running() && timeline->sync.owner.get_generation() == generation) {

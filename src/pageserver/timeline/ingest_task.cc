@@ -1,6 +1,8 @@
+#include <absl/functional/function_ref.h>
 #include <spdlog/spdlog.h>
 
 #include "log_client/log_reader.h"
+#include "pageserver/distribution/share_reader.h"
 #include "pageserver/timeline/tasks.h"
 #include "runtime/metrics.h"
 
@@ -26,6 +28,10 @@ constexpr Duration kRelativeSearchInterval = 1s;
 constexpr Duration kProgressInterval = 100ms;
 /// Applies after kBatchBytes of progress. Writers measure the ingest rate by these reports.
 constexpr Duration kBulkProgressInterval = 5ms;
+/// With many shards, each reads and reports only after these multiples of kBatchBytes, which are well within
+/// the writers' window.
+constexpr uint32_t kMaxShareBatchCount = 4;
+constexpr uint32_t kMaxProgressBatchCount = 3;
 constexpr Duration kUnchangedProgressInterval = 1s;
 constexpr size_t kMaxFrozenMemtableCount = 4;
 /// A memtable below this size waits kSmallMemtableDelayFactor seal intervals.
@@ -36,6 +42,23 @@ constexpr uint64_t kMaxWalDistanceFactor = 4;
 /// Also bounds it, unless a memtable is larger: writers are throttled while a slow page server would have to
 /// replay twice as much beyond the uploaded layers.
 constexpr uint64_t kMaxWalDistanceBytes = 32 * kMiB;
+/// Both bounds grow with the shard count up to this factor, so that a shard seals by its own bytes. Keepers
+/// retain that much WAL by default, so a restart needs no object storage.
+constexpr uint32_t kMaxShardDistanceFactor = 16;
+/// They do not grow while a follower is further behind than this, because it can skip only uploaded WAL.
+constexpr uint64_t kMaxFollowerLagBytes = 16 * kMiB;
+constexpr Duration kFollowerTimeout = 200ms;
+
+Task<> freeze_if_follower_lags(TimelinePtr timeline, std::string address) {
+  proto::GetIngestedLsnRequest request;
+  request.set_timeline(timeline->key.timeline.value);
+  request.mutable_shard()->set_index(timeline->key.shard.index);
+  request.mutable_shard()->set_count(timeline->key.shard.count);
+  const Lsn lsn = timeline->ingested_lsn;
+  const auto reply = co_await timeline->client.call<proto::IngestedLsn>(address, request, kFollowerTimeout);
+  if (timeline->is_running() && (!reply.ok() || Lsn(reply->lsn()) + kMaxFollowerLagBytes < lsn))
+    timeline->freeze_memtable();
+}
 
 class IngestTask {
  public:
@@ -57,6 +80,7 @@ class IngestTask {
       if (!status.ok() || is_failing_) report_result(status);
       if (timeline_.gate.take_read_flag()) timeline_.last_activity_time = request_time_ = Clock::now();
       if (should_freeze()) timeline_.freeze_memtable();
+      check_followers();
       report_progress();
       detach_if_idle();
       if (!status.ok()) co_await sleep_for(kRetryDelay);
@@ -103,7 +127,7 @@ class IngestTask {
       if (Clock::now() > replay_retry_time_) timeline_.ingester.reset();
       co_return timeline_.ingest_error;
     }
-    if (timeline_.layers.get_frozen_memtables().size() >= kMaxFrozenMemtableCount) {
+    if (has_too_many_frozen_memtables() || pause_.should_pause(timeline_.gate.has_waiters(), Clock::now())) {
       co_await timeline_.changed.wait(Clock::now() + kPollWait);
       co_return OkStatus();
     }
@@ -115,16 +139,37 @@ class IngestTask {
       reader_.set_configuration(tenant_->keepers());
     }
     if (!timeline_.ingester) co_return OkStatus();
-    const Lsn lsn = timeline_.ingester->get_received_lsn();
     is_caught_up_ = false;
-    auto result = co_await reader_.read(lsn, is_failing_ ? 0ms : kPollWait);
+    // A read that does not complete counts as lag.
+    pause_.record_backlog(UINT64_MAX, Clock::now());
+    const Lsn lsn = timeline_.ingester->get_received_lsn();
+    const Duration wait = is_failing_ ? 0ms : kPollWait;
+    co_return co_await (timeline_.key.shard.count == 1 ? ingest_log(lsn, wait) : ingest_share(lsn, wait));
+  }
+
+  Task<Status> ingest_share(Lsn lsn, Duration wait) {
+    auto result = co_await share_reader_.read_chunk(wait);
+    if (absl::IsOutOfRange(result.status())) co_return co_await handle_missing_wal(lsn);
+    if (absl::IsInvalidArgument(result.status())) co_return stop_ingester(result.status().message());
+    CO_ASSIGN_OR_RETURN(const ShardChunk chunk, std::move(result));
+    if (!timeline_.ingester || !timeline_.is_running()) co_return OkStatus();
+    record_chunk(chunk.wal.get_size_bytes(), std::max(lsn, chunk.wal.end_lsn), chunk.commit_lsn,
+                 chunk.background_rate_bytes);
+    if (chunk.wal.get_size_bytes() == 0) co_return OkStatus();
+    schedule_next_share_read(chunk.wal.end_lsn - lsn);
+    timeline_.advance_read_position(chunk.read_position);
+    co_return fill_memtable(chunk.wal.get_size_bytes(), [&](Memtable& memtable) {
+      if (chunk.wal.omits_versions) memtable.mark_ignored_version();
+      return timeline_.ingester->ingest_share(chunk.wal, memtable);
+    });
+  }
+
+  Task<Status> ingest_log(Lsn lsn, Duration wait) {
+    auto result = co_await reader_.read(lsn, wait);
     if (absl::IsOutOfRange(result.status())) co_return co_await handle_missing_wal(lsn);
     CO_ASSIGN_OR_RETURN(const auto chunk, std::move(result));
-    is_caught_up_ = chunk.wal.empty() && chunk.commit_lsn <= lsn;
-    record_lag(lsn + chunk.wal.size(), chunk.commit_lsn);
-    timeline_.transfer_rate.record_read(chunk.wal.size(), chunk.background_rate_bytes, Clock::now());
+    record_chunk(chunk.wal.size(), lsn + chunk.wal.size(), chunk.commit_lsn, chunk.background_rate_bytes);
     if (chunk.wal.empty()) co_return OkStatus();
-    if (timeline_.get_role() != Role::kUnassigned) timeline_.last_activity_time = Clock::now();
     schedule_next_read(chunk.wal.size());
     proto::CommittedPosition position;
     position.set_lsn(lsn.value + chunk.wal.size());
@@ -133,11 +178,30 @@ class IngestTask {
     timeline_.advance_read_position(position);
     // Only this task creates an ingester, so one that still exists is still at `lsn`.
     for (size_t offset = 0; offset < chunk.wal.size() && timeline_.ingester && timeline_.is_running();) {
-      CO_RETURN_IF_ERROR(ingest_slice(std::string_view(chunk.wal).substr(offset, kSliceBytes)));
+      const std::string_view slice = std::string_view(chunk.wal).substr(offset, kSliceBytes);
+      CO_RETURN_IF_ERROR(fill_memtable(
+          slice.size(), [&](Memtable& memtable) { return timeline_.ingester->ingest(slice, memtable); }));
       offset += kSliceBytes;
       if (offset < chunk.wal.size()) co_await asio::post(timeline_.executor, asio::use_awaitable);
+      while (pause_.should_pause(timeline_.gate.has_waiters(), Clock::now())) co_await sleep_for(kRetryDelay);
     }
     co_return OkStatus();
+  }
+
+  /// A swap gets twice the memory, so that it does not wait for a slow disk.
+  [[nodiscard]] bool has_too_many_frozen_memtables() const {
+    const size_t count = timeline_.layers.get_frozen_memtables().size();
+    return count >= kMaxFrozenMemtableCount &&
+           (count >= 2 * kMaxFrozenMemtableCount ||
+            !context_.swaps.has_swap(timeline_.key.timeline, Clock::now()));
+  }
+
+  void record_chunk(size_t size_bytes, Lsn end_lsn, Lsn commit_lsn, uint64_t background_rate_bytes) {
+    is_caught_up_ = size_bytes == 0 && commit_lsn <= end_lsn;
+    record_lag(end_lsn, commit_lsn);
+    timeline_.transfer_rate.record_read(size_bytes, background_rate_bytes, Clock::now());
+    if (size_bytes > 0 && timeline_.get_role() != Role::kUnassigned)
+      timeline_.last_activity_time = Clock::now();
   }
 
   void schedule_next_read(size_t chunk_bytes) {
@@ -151,6 +215,16 @@ class IngestTask {
     } else {
       next_read_time_ = now + kBatchDelay;
     }
+  }
+
+  /// Waits until the log is expected to have grown by a batch.
+  void schedule_next_share_read(uint64_t wal_bytes) {
+    const TimePoint now = Clock::now();
+    const Duration elapsed = std::min(now - std::exchange(chunk_time_, now), kQuietReadInterval);
+    const uint64_t batch_bytes = kBatchBytes * std::min(timeline_.key.shard.count / 2, kMaxShareBatchCount);
+    const Duration max_delay = now > request_time_ + kRequestedDuration ? kQuietReadInterval : kBatchDelay;
+    const Duration delay = elapsed * batch_bytes / std::max<uint64_t>(wal_bytes, 1);
+    next_read_time_ = timeline_.lag_bytes >= kBatchBytes ? now : now + std::min(delay, max_delay);
   }
 
   /// WAL is deleted only below the manifest's runs, so ingest continues from a current manifest.
@@ -175,6 +249,7 @@ class IngestTask {
 
   void record_lag(Lsn lsn, Lsn commit_lsn) {
     timeline_.lag_bytes = commit_lsn - std::min(commit_lsn, lsn);
+    pause_.record_backlog(commit_lsn - std::min(commit_lsn, timeline_.ingested_lsn), Clock::now());
     if (!catch_up_start_ && timeline_.lag_bytes > kMaxCaughtUpLagBytes)
       catch_up_start_.emplace(lsn, Clock::now());
     if (!catch_up_start_ || timeline_.lag_bytes > kBatchBytes) return;
@@ -183,20 +258,29 @@ class IngestTask {
                  (lsn - std::min(lsn, start_lsn)) / kMiB, to_seconds(Clock::now() - start_time));
   }
 
-  Status ingest_slice(std::string_view wal) {
+  Status stop_ingester(absl::string_view cause) {
+    replay_retry_time_ = Clock::now() + kReplayRetryDelay;
+    return timeline_.ingest_error = absl::DataLossError(cause);
+  }
+
+  Status fill_memtable(size_t input_bytes, absl::FunctionRef<Status(Memtable&)> ingest_input) {
     static auto& ingested_bytes =
         metrics::get_counter("baton_pageserver_ingested_bytes_total", "WAL ingested");
     Memtable& memtable = timeline_.layers.get_active_memtable();
     if (memtable.get_size_bytes() == 0) memtable_start_time_ = Clock::now();
-    if (const Status status = timeline_.ingester->ingest(wal, memtable); !status.ok()) {
-      replay_retry_time_ = Clock::now() + kReplayRetryDelay;
-      return timeline_.ingest_error = make_error(StatusCode::kDataLoss, "{}", status);
-    }
+    if (const Status status = ingest_input(memtable); !status.ok())
+      return stop_ingester(fmt::format("{}", status));
     memtable.publish();
     timeline_.publish_ingested_lsn();
-    ingested_bytes.Increment(static_cast<double>(wal.size()));
+    ingested_bytes.Increment(static_cast<double>(input_bytes));
     if (should_freeze()) timeline_.freeze_memtable();
     return OkStatus();
+  }
+
+  [[nodiscard]] uint64_t get_max_wal_distance(uint32_t shard_count) const {
+    const uint64_t memtable_bytes = context_.options.memtable_bytes;
+    return std::clamp(kMaxWalDistanceBytes, memtable_bytes, kMaxWalDistanceFactor * memtable_bytes) *
+           std::min(shard_count, kMaxShardDistanceFactor);
   }
 
   [[nodiscard]] bool should_freeze() const {
@@ -205,9 +289,8 @@ class IngestTask {
     const Memtable& memtable = timeline_.layers.get_active_memtable();
     const uint64_t size_bytes = memtable.get_size_bytes();
     const uint64_t wal_bytes = timeline_.ingester->get_record_end_lsn() - memtable.get_start_lsn();
-    const uint64_t max_wal_bytes = std::clamp(kMaxWalDistanceBytes, options.memtable_bytes,
-                                              kMaxWalDistanceFactor * options.memtable_bytes);
-    if (size_bytes >= options.memtable_bytes || wal_bytes >= max_wal_bytes) return true;
+    if (size_bytes >= options.memtable_bytes || wal_bytes >= get_max_wal_distance(timeline_.key.shard.count))
+      return true;
     const bool exceeds_share =
         size_bytes * context_.attached_timeline_count > options.total_memtable_bytes / 2;
     if (exceeds_share && Memtable::get_total_bytes() > options.total_memtable_bytes) {
@@ -215,6 +298,23 @@ class IngestTask {
     }
     const int delay_factor = size_bytes < kSmallMemtableBytes ? kSmallMemtableDelayFactor : 1;
     return Clock::now() - memtable_start_time_ >= options.seal_interval * delay_factor;
+  }
+
+  /// Runs wherever an unsharded timeline would seal.
+  void check_followers() {
+    const ShardId shard = timeline_.key.shard;
+    if (shard.count == 1 || !timeline_.ingester || timeline_.get_role() != Role::kOwner) return;
+    const Lsn lsn = timeline_.ingester->get_record_end_lsn();
+    const Lsn start_lsn =
+        std::max(follower_check_lsn_, timeline_.layers.get_active_memtable().get_start_lsn());
+    if (lsn < start_lsn + get_max_wal_distance(1)) return;
+    follower_check_lsn_ = lsn;
+    for (const std::string& node_id : timeline_.tenant->shards(static_cast<int>(shard.index)).pageservers()) {
+      const catalog::NodePtr node = context_.catalog->find_node(node_id);
+      if (node && node_id != context_.node_id)
+        spawn(timeline_.executor,
+              freeze_if_follower_lags(timeline_.shared_from_this(), node->node().address()));
+    }
   }
 
   void report_progress() {
@@ -225,7 +325,9 @@ class IngestTask {
     const bool has_changed =
         lsn.value != progress_.applied_lsn() || restart_lsn.value != progress_.restart_lsn();
     Duration interval = has_changed ? kProgressInterval : kUnchangedProgressInterval;
-    if (lsn.value >= progress_.applied_lsn() + kBatchBytes) interval = kBulkProgressInterval;
+    const uint32_t shard_count = timeline_.key.shard.count;
+    if (lsn.value >= progress_.applied_lsn() + kBatchBytes * std::min(shard_count, kMaxProgressBatchCount))
+      interval = kBulkProgressInterval;
     if (Clock::now() - progress_time_ < interval) return;
     progress_time_ = Clock::now();
     timeline_.upload_lag_bytes = lsn - std::min(lsn, timeline_.layers.get_uploaded_lsn());
@@ -254,10 +356,13 @@ class IngestTask {
   Context& context_;
   catalog::TenantPtr tenant_;
   log_client::LogReader reader_;
+  ShareReader share_reader_{timeline_};
   ErrorLog log_;
+  IngestPause pause_{context_.swaps, timeline_.key.timeline};
   bool is_failing_ = false;
   bool is_caught_up_ = false;
   std::optional<std::pair<Lsn, TimePoint>> catch_up_start_;
+  Lsn follower_check_lsn_;
   TimePoint next_read_time_;
   TimePoint chunk_time_;
   TimePoint request_time_;

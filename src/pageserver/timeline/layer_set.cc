@@ -86,14 +86,32 @@ void LayerSet::set_local_runs(const RunList& candidates, RunList previous_runs) 
   record_file_uses();
 }
 
+std::pair<RunPtr, PageKey> LayerSet::find_pending_base() const {
+  for (int index = 0; index < manifest_.pending_runs_size(); ++index) {
+    if (pending_runs_[index]->is_base)
+      return {pending_runs_[index], decode_key(manifest_.pending_runs(index).next_key())};
+  }
+  return {};
+}
+
 void LayerSet::record_file_uses() const {
   const RunList runs = get_file_runs();
   const size_t history_run_count = find_base_run(manifest_.runs(), replica_start_lsn_);
-  for (size_t index = 0; index < runs.size(); ++index) {
+  const auto [pending_base, pending_end_key] = find_pending_base();
+  // The newest run that lists a file decides its use.
+  absl::flat_hash_set<uint64_t> visited_ids;
+  for (size_t index = runs.size(); index-- > 0;) {
+    const bool is_input =
+        pending_base && index < remote_runs_.size() && runs[index]->end_lsn <= pending_base->end_lsn;
     for (const LayerPtr& layer : runs[index]->layers) {
-      const bool is_history = index < history_run_count && !is_template_object(layer->info.object_key());
+      if (!visited_ids.insert(layer->info.id()).second) continue;
+      FileUse use = is_input && layer->last_key < pending_end_key && is_relation_page_key(layer->last_key)
+                        ? FileUse::kSuperseded
+                        : FileUse::kCurrent;
+      if (index < history_run_count) use = FileUse::kHistory;
+      if (is_template_object(layer->info.object_key())) use = FileUse::kCurrent;
       layer->file->is_pinned = !layer->is_uploaded();
-      layer->file->set_use(get_file_user(key_, *layer), is_history ? FileUse::kHistory : FileUse::kCurrent);
+      layer->file->set_use(get_file_user(key_, *layer), use);
     }
   }
 }
@@ -133,6 +151,7 @@ RunList LayerSet::get_file_runs() const {
 
 ViewPtr LayerSet::make_view() const {
   View view{key_.timeline, key_.shard, get_all_runs()};
+  std::tie(view.pending_base, view.pending_end_key) = find_pending_base();
   for (const FrozenMemtable& frozen : frozen_memtables_) view.memtables.push_back(frozen.memtable);
   if (active_memtable_) view.memtables.push_back(active_memtable_);
   return std::make_shared<const View>(std::move(view));

@@ -65,6 +65,8 @@ class LayerSet {
 
   void release_files(const RunList& runs, const absl::flat_hash_set<uint64_t>& kept_ids) const;
   void set_manifest(const proto::Manifest& manifest);
+  /// Returns the pending base run, or null, and the key at which it continues.
+  [[nodiscard]] std::pair<RunPtr, PageKey> find_pending_base() const;
   void record_file_uses() const;
 
   DiskCache& cache_;

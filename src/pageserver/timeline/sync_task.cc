@@ -108,8 +108,9 @@ class SyncTask {
   [[nodiscard]] TimePoint get_maintenance_time() const {
     const int64_t delay_us = timeline_->get_next_maintenance_us() - get_unix_time_us();
     // Batches the deletions of a busy timeline, and bounds the polling while a replica holds back expiry.
+    // A deletion reads the manifests of all shards, so their total rate must not grow with the shard count.
     const TimePoint earliest_time =
-        maintenance_time_ + std::max<Duration>(context_.options.deletion_delay / 8, 100ms);
+        maintenance_time_ + std::max<Duration>(context_.options.deletion_delay / 8 * key_.shard.count, 100ms);
     if (delay_us <= 0) return earliest_time;
     return std::max(earliest_time,
                     Clock::now() + std::chrono::microseconds(std::min<int64_t>(delay_us, 60'000'000)));
@@ -128,10 +129,13 @@ class SyncTask {
   }
 
   Task<Status> follow_manifest() {
+    // A check for a rollback must read the snapshot too.
+    if (!timeline_->sync.is_manifest_current) polled_snapshot_.reset();
     const ManifestVersion known = get_version(timeline_->layers.get_manifest());
     CO_ASSIGN_OR_RETURN(const StoredManifest stored, co_await run_remote([&] {
-                          return read_active_manifest(*context_.objects, key_, known);
+                          return read_active_manifest(*context_.objects, key_, known, polled_snapshot_);
                         }));
+    polled_snapshot_ = stored.snapshot;
     poll_time_ = Clock::now();
     const proto::Manifest& manifest = stored.manifest;
     const bool is_warm_follower =
@@ -156,6 +160,7 @@ class SyncTask {
     if (get_maintenance_time() > Clock::now()) co_return OkStatus();
     maintenance_time_ = Clock::now();
     CO_RETURN_IF_ERROR(co_await expire_old_history());
+    CO_RETURN_IF_ERROR(co_await delete_reclaimed_wal());
     CO_RETURN_IF_ERROR(co_await offload_old_history());
     co_return co_await delete_unlinked_objects();
   }
@@ -180,8 +185,9 @@ class SyncTask {
 
   Task<Status> commit(proto::Manifest manifest) {
     CO_ASSIGN_OR_RETURN(StoredManifest stored, co_await run_remote([&] {
-                          return write_manifest(*context_.objects, to_string(key_), std::move(manifest),
-                                                owner_.get_etag());
+                          return commit_manifest(
+                              *context_.objects, key_, std::move(manifest), owner_.get_stored_manifest(),
+                              context_.options.manifest_edit_layer_count, get_unix_time_us());
                         }));
     owner_.handle_commit(std::move(stored));
     timeline_->adopt_manifest(owner_.get_manifest());
@@ -270,15 +276,31 @@ class SyncTask {
     if (!oldest_reader_lsn.ok()) co_return OkStatus();
     auto manifest = owner_.propose_expiry(now_us, get_retention_us(*tenant), *oldest_reader_lsn);
     if (!manifest) co_return OkStatus();
-    CO_RETURN_IF_ERROR(co_await commit(*std::move(manifest)));
+    manifest->set_wal_deletion_time_us(now_us);
+    co_return co_await commit(*std::move(manifest));
+  }
+
+  Task<Status> delete_reclaimed_wal() {
+    const int64_t due_time_us = owner_.get_manifest().wal_deletion_time_us();
+    if (due_time_us == 0 || due_time_us > get_unix_time_us()) co_return OkStatus();
+    // The shards that a split replaces retain WAL until they are retired, and never delete it themselves.
+    const bool is_splitting =
+        timeline_->tenant->pending_shard_count() != 0 || !timeline_->tenant->obsolete_shard_counts().empty();
+    const bool needs_repetition = is_splitting || !timeline_->ingester;
     const Lsn slot_lsn = timeline_->find_oldest_slot_lsn();
-    log_postponed_deletion(co_await run_remote([this, slot_lsn]() -> Status {
+    const Status status = co_await run_remote([this, slot_lsn]() -> Status {
       ASSIGN_OR_RETURN(Lsn lsn, find_reclaimed_lsn(*context_.objects, owner_.get_family(), key_.timeline));
       lsn = std::min(lsn, slot_lsn);
       return log_client::WalArchive(context_.objects, key_.timeline)
           .remove_below(Lsn(lsn.value - lsn.value % kWalSegmentBytes));
-    }));
-    co_return OkStatus();
+    });
+    log_postponed_deletion(status);
+    if (!status.ok()) co_return OkStatus();
+    proto::Manifest manifest = owner_.get_manifest();
+    const int64_t retry_time_us =
+        get_unix_time_us() + to_milliseconds(context_.options.deletion_delay) * 1000;
+    manifest.set_wal_deletion_time_us(needs_repetition ? retry_time_us : 0);
+    co_return co_await commit(std::move(manifest));
   }
 
   Task<Status> offload_old_history() {
@@ -317,9 +339,10 @@ class SyncTask {
   ManifestOwner& owner_;
   ErrorLog log_;
   ReaderHorizon horizon_{std::min(context_.options.deletion_delay, kMaxReaderGracePeriod)};
+  ManifestSnapshotPtr polled_snapshot_;
   TimePoint poll_time_;
   TimePoint manifest_change_time_;
-  TimePoint maintenance_time_;
+  TimePoint maintenance_time_ = TimePoint::min();
 };
 
 }  // namespace

@@ -17,7 +17,8 @@ Task<> run_persistence(TimelinePtr timeline);
 /// Follows the manifest. On the owner it is the manifest's only writer.
 Task<> run_sync(TimelinePtr timeline);
 Task<> run_compaction(TimelinePtr timeline);
-/// Downloads what a compute reads at start-up, then all current runs as far as the cache has room.
+/// Downloads what a compute reads at start-up, the hot ranges, and then all current runs as far as the cache
+/// has room.
 Task<> run_warming(TimelinePtr timeline);
 
 /// Runs restore_shared_runs for a shard whose ingest has found no WAL at `lsn`.

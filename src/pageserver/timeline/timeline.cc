@@ -5,6 +5,7 @@
 
 #include <algorithm>
 
+#include "log_client/stored_ends.h"
 #include "pageserver/remote/manifest_edit.h"
 #include "pageserver/timeline/discarded_shard.h"
 
@@ -109,6 +110,7 @@ int64_t Timeline::get_next_maintenance_us() const {
   if (!manifest.pending_runs().empty() || should_offload_history(oldest_reader_lsn)) return 0;
   int64_t time_us =
       get_next_expiry_time(manifest, get_retention_us(*tenant), oldest_reader_lsn).value_or(INT64_MAX);
+  if (manifest.wal_deletion_time_us() != 0) time_us = std::min(time_us, manifest.wal_deletion_time_us());
   if (!manifest.unlinked_objects().empty()) {
     const int64_t delay_us = to_milliseconds(context.options.deletion_delay) * 1000;
     time_us = std::min(time_us, manifest.unlinked_objects(0).unix_time_us() + delay_us);
@@ -119,6 +121,7 @@ int64_t Timeline::get_next_maintenance_us() const {
 void Timeline::set_tenant(catalog::TenantPtr record) {
   const bool was_assigned = get_role() != Role::kUnassigned;
   tenant = std::move(record);
+  is_move_target &= get_role() == Role::kUnassigned;
   if (was_assigned && get_role() == Role::kUnassigned && is_running()) {
     freeze_memtable();
     released_lsn_ = get_local_lsn();
@@ -157,7 +160,7 @@ void Timeline::publish_ingested_lsn() {
 }
 
 void Timeline::advance_read_position(const proto::CommittedPosition& position) {
-  if (position.term() != 0 && position.lsn() > read_position.lsn()) read_position = position;
+  log_client::advance_position(read_position, position);
 }
 
 void Timeline::add_local_run(const RunPtr& run) {

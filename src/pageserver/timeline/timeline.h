@@ -9,6 +9,7 @@
 #include "pageserver/remote/manifest_owner.h"
 #include "pageserver/store/compaction.h"
 #include "pageserver/store/compaction_policy.h"
+#include "pageserver/timeline/heat_map.h"
 #include "pageserver/timeline/layer_set.h"
 #include "pageserver/timeline/read_gate.h"
 #include "pageserver/timeline/transfer_rate.h"
@@ -75,10 +76,13 @@ struct CompactionState {
   /// A job waits for the sync task to acquire the manifest.
   bool is_waiting = false;
   std::atomic<bool> is_cancelled = false;
+  /// As in BaseTriggers. Serving threads add to it.
+  std::atomic<uint64_t> excess_read_count = 0;
 };
 
 /// One attached shard of a timeline: the state that its tasks (tasks.h) share. `key`, `executor`,
-/// `gate` and the atomics may be used on any thread; everything else belongs to the event loop `executor`.
+/// `gate`, `heat` and the atomics may be used on any thread; everything else belongs to the event loop
+/// `executor`.
 struct Timeline : std::enable_shared_from_this<Timeline> {
   enum class Phase {
     kRunning,
@@ -95,6 +99,8 @@ struct Timeline : std::enable_shared_from_this<Timeline> {
 
   [[nodiscard]] bool is_running() const { return phase == Phase::kRunning; }
   [[nodiscard]] Role get_role() const { return pageserver::get_role(*tenant, key.shard, context.node_id); }
+  /// The role by which the shard is cached.
+  [[nodiscard]] Role get_cache_role() const { return is_move_target ? Role::kFollower : get_role(); }
   /// Whether neither a writer nor a reader has been active for the idle timeout.
   [[nodiscard]] bool is_idle() const;
   /// Whether detaching would abandon data that is only in memory, an upload or a job.
@@ -139,6 +145,7 @@ struct Timeline : std::enable_shared_from_this<Timeline> {
   const Executor executor;
   rpc::Client& client;
   ReadGate gate;
+  HeatMap heat;
   /// Committed WAL that has yet to be ingested; the maximum until a keeper has answered.
   std::atomic<uint64_t> lag_bytes = UINT64_MAX;
   /// Ingested WAL beyond the manifest.
@@ -170,11 +177,13 @@ struct Timeline : std::enable_shared_from_this<Timeline> {
   /// Stored with the runs, so that a forced recovery can tell whether a keeper's WAL continues them.
   proto::CommittedPosition read_position;
   /// False while no keeper answers. Ingest may still advance from object storage, but seconds behind the log.
-  bool has_keeper_access = true;
+  std::atomic<bool> has_keeper_access = true;
 
   SyncState sync;
   CompactionState compaction;
   bool is_warming = false;
+  /// This node is unassigned, and a controller waits for it to cache the shard.
+  bool is_move_target = false;
 
  private:
   std::function<void(IdleState)> handle_stop_;

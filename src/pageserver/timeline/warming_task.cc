@@ -2,6 +2,7 @@
 #include <tuple>
 
 #include "pageserver/low_priority.h"
+#include "pageserver/timeline/hot_ranges.h"
 #include "pageserver/timeline/tasks.h"
 
 namespace baton::pageserver {
@@ -11,7 +12,7 @@ namespace {
 constexpr uint32_t kFirstUserRelation = 16384;
 constexpr uint64_t kMaxCatalogBytesPerLayer = 8 * kMiB;
 constexpr uint64_t kMaxRangeBytes = kMiB;
-constexpr size_t kConcurrentDownloadCount = 3;
+constexpr size_t kConcurrentDownloadCount = 6;
 /// With no more layers than this to download, the node is keeping up.
 constexpr size_t kMaxLowPriorityLayerCount = 8;
 constexpr Duration kRetryDelay = 2s;
@@ -78,7 +79,7 @@ Task<Status> download_runs(TimelinePtr timeline, RunList runs, TimePoint deadlin
     }
   }
   const bool is_keeping_up = layers.size() <= kMaxLowPriorityLayerCount;
-  const bool is_follower = timeline->get_role() == Role::kFollower;
+  const bool is_follower = timeline->get_cache_role() == Role::kFollower;
   const auto download_layer = [&](const Layer& layer, uint64_t rate_bytes) {
     const LowPriority priority(is_keeping_up);
     return context.layers.download(
@@ -90,7 +91,7 @@ Task<Status> download_runs(TimelinePtr timeline, RunList runs, TimePoint deadlin
     while (!layers.empty() && timeline->is_running() && Clock::now() < deadline) {
       const LayerPtr layer = std::move(layers.back());
       layers.pop_back();
-      if (layer->file->is_obsolete() || !context.cache.has_room(layer->info.size_bytes())) continue;
+      if (layer->file->is_reclaimable() || !context.cache.has_room(layer->info.size_bytes())) continue;
       const uint64_t rate_bytes = is_keeping_up ? timeline->transfer_rate.get_limit_bytes(Clock::now()) : 0;
       CO_RETURN_IF_ERROR(co_await context.warming_pool.run(
           timeline->key.timeline, [&] { return download_layer(*layer, rate_bytes); }));
@@ -109,11 +110,23 @@ Task<> run_warming(TimelinePtr timeline) {
   timeline->is_warming = true;
   co_await prefetch_catalog(timeline);
   uint64_t warmed_sequence = 0;
+  // An owner's cache follows its own reads, so it needs a peer's heat map only when it attaches.
+  bool has_heat_map = false;
+  TimePoint refresh_time;
   while (timeline->is_running()) {
     const uint64_t sequence = timeline->layers.get_manifest().sequence();
-    timeline->is_warming = sequence != warmed_sequence && timeline->get_role() != Role::kUnassigned;
+    const Role role = timeline->get_cache_role();
+    const bool needs_heat_map = !has_heat_map || (role == Role::kFollower && Clock::now() >= refresh_time);
+    timeline->is_warming = role != Role::kUnassigned && (sequence != warmed_sequence || !has_heat_map);
+    if (role != Role::kUnassigned && needs_heat_map) {
+      // The next refresh repeats what has failed.
+      (co_await download_hot_ranges(timeline)).IgnoreError();
+      has_heat_map = true;
+      refresh_time = Clock::now() + std::max<Duration>(timeline->context.options.seal_interval, kRetryDelay);
+      continue;
+    }
     if (!timeline->is_warming) {
-      co_await timeline->changed.wait();
+      co_await timeline->changed.wait(role == Role::kFollower ? refresh_time : TimePoint::max());
       continue;
     }
     RunList runs = timeline->layers.get_pending_runs();

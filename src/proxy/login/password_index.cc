@@ -3,9 +3,6 @@
 namespace baton::proxy {
 namespace {
 
-constexpr auto kProgramNames = std::to_array<std::string_view>(
-    {"psql", "pg_dump", "pg_dumpall", "pg_restore", "createdb", "dropdb", "clusterdb", "reindexdb",
-     "vacuumdb", "createuser", "dropuser", "pg_amcheck", "oid2name", "vacuumlo"});
 /// Twice the number of passwords that a tenant has. The excess is from rotations and deleted tenants.
 constexpr size_t kMaxVerifiersPerTenant = 4;
 
@@ -15,10 +12,7 @@ PasswordIndex::PasswordIndex(node::Node& node)
     : node_(node), parameters_(make_mock_verifier(node.secret.derive_secret("password-index"))) {}
 
 bool PasswordIndex::is_applicable(const StartupPacket& packet) {
-  if (packet.has_tenant_option || (packet.user != kOwnerRole && packet.user != kAdminRole)) return false;
-  return std::ranges::any_of(packet.parameters, [](const auto& parameter) {
-    return parameter.first == "application_name" && std::ranges::count(kProgramNames, parameter.second) > 0;
-  });
+  return !packet.has_tenant_option && (packet.user == kOwnerRole || packet.user == kAdminRole);
 }
 
 Task<StatusOr<PasswordIndex::Match>> PasswordIndex::identify_tenant(AsyncSocket* client, std::string user,
@@ -26,7 +20,7 @@ Task<StatusOr<PasswordIndex::Match>> PasswordIndex::identify_tenant(AsyncSocket*
                                                                     Deadline deadline) {
   CO_ASSIGN_OR_RETURN(const ScramProof proof, co_await receive_proof(client, parameters_, deadline));
   ScramVerifier verifier;
-  const std::optional<Match> match = co_await run_blocking(pool_.get_executor(), [&] {
+  const std::optional<Match> match = co_await run_blocking(search_pool_.get_executor(), [&] {
     std::optional<Match> result = find_unique_match(user, proof);
     if (result) verifier = verifiers_.at(result->password);
     return result;

@@ -8,7 +8,7 @@
 
 namespace baton::proxy {
 
-/// Identifies a client's tenant by the generated password of `app` or `postgres`. When psql or pg_dumpall
+/// Identifies a client's tenant by the generated password of `app` or `postgres`. When psql or a framework
 /// changes the database of a tenant's URL, that password is all that still refers to the tenant. The result
 /// only selects the tenant: the caller must check the password against the role's verifier in that tenant.
 class PasswordIndex {
@@ -20,8 +20,8 @@ class PasswordIndex {
 
   explicit PasswordIndex(node::Node& node);
 
-  /// Whether `packet` is from one of PostgreSQL's programs that change the database, with one of the two
-  /// roles. Other clients get the error for an unknown tenant without a password exchange.
+  /// Whether `packet` names one of the two roles, and no tenant. Other clients get the error for an unknown
+  /// tenant without a password exchange.
   static bool is_applicable(const StartupPacket& packet);
 
   /// Runs the SCRAM exchange with `client`. Returns `no_match_error` unless exactly one tenant has the
@@ -38,9 +38,10 @@ class PasswordIndex {
   node::Node& node_;
   /// The salt and iteration count that all of `verifiers_` share.
   ScramVerifier parameters_;
-  /// Hashing takes time in proportion to the number of tenants, so it has its own thread.
   asio::thread_pool pool_{1};
-  /// By password. It belongs to `pool_`.
+  /// A search takes time in proportion to the number of tenants, and must not delay the logins in `pool_`.
+  asio::thread_pool search_pool_{1};
+  /// By password. It belongs to `search_pool_`.
   absl::flat_hash_map<std::string, ScramVerifier> verifiers_;
 };
 

@@ -9,8 +9,8 @@
 namespace baton::proxy {
 
 /// Returns what `role_name` will log in with once `tenant` has started from the stopped `location`. Returns
-/// nothing if no page server can read the roles: the compute then decides, so that a valid login depends on
-/// no connection that a start does not need. An error is temporary.
+/// nothing if a page server reports that the roles are unreadable: the compute then decides. An error is
+/// temporary.
 Task<StatusOr<std::optional<roles::Credential>>> predict_credential(node::Node* node,
                                                                     catalog::TenantPtr tenant,
                                                                     PrimaryLocator::Location location,

@@ -9,6 +9,18 @@ std::string ClusterState::get_two_phase_path(uint32_t xid) const {
   return fmt::format("pg_twophase/{:016X}", next_xid - (static_cast<uint32_t>(next_xid) - xid));
 }
 
+void ClusterState::rename_two_phase_files() {
+  const auto begin = files.upper_bound("pg_twophase/");
+  const auto end = files.lower_bound("pg_twophase/G");
+  std::vector<std::pair<std::string, std::string>> old_files(std::make_move_iterator(begin),
+                                                             std::make_move_iterator(end));
+  files.erase(begin, end);
+  for (auto& [path, content] : old_files) {
+    const uint64_t full_xid = std::strtoull(path.c_str() + path.find('/') + 1, nullptr, 16);
+    files[get_two_phase_path(static_cast<uint32_t>(full_xid))] = std::move(content);
+  }
+}
+
 void ClusterState::remove_directory(const std::string& path) {
   auto file = files.lower_bound(path);
   while (file != files.end() && file->first.starts_with(path)) file = files.erase(file);

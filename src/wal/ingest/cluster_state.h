@@ -44,6 +44,8 @@ struct ClusterState {
 
   /// `xid` has been observed.
   [[nodiscard]] std::string get_two_phase_path(uint32_t xid) const;
+  /// Their names include the epoch, so call it after a change of that.
+  void rename_two_phase_files();
   void remove_directory(const std::string& path);
   /// Returns the lowest restart position among the slots of `timeline`, or the maximum LSN.
   [[nodiscard]] Lsn find_oldest_slot_lsn(TimelineId timeline) const;

@@ -48,6 +48,8 @@ void RecordEffects::apply_shutdown_checkpoint() {
   // A checkpointer of an earlier release could log one amid other WAL, just before its server crashed.
   if (checkpoint.redo != record_.start_lsn.value) return;
   get_counters() = checkpoint;
+  // See skip_xid_epochs.
+  state_.cluster.rename_two_phase_files();
   state_.cluster.control.checkPoint = record_.start_lsn.value;
   if (!std::exchange(state_.keeps_clean_stop, false)) state_.cluster.files.erase(kCleanStopFile);
   drop_temporary_slots();
@@ -93,14 +95,21 @@ void RecordEffects::apply_parameter_change() {
 }
 
 void RecordEffects::apply_baton_record() {
+  if (is_request_record()) return;
   const std::string_view data = record_.main_data;
   if (const auto payload = parse_clean_stop(data)) return apply_clean_stop(*payload);
   if (data.starts_with(view_bytes(ReplicationFileHeader()))) return apply_replication_file();
   if (data.starts_with(view_bytes(XidReservation::kHeader))) return apply_xid_reservation();
-  // A request record of 0.1.0 has no header.
-  if (find_session_key(record_)) return;
   const auto header = reader_.read_value<BatonRecordHeader>();
   if (!reader_.has_overrun() && (header.flags & BatonRecordHeader::kIgnorable) == 0) unknown_header_ = header;
+}
+
+/// A request record of 0.1.0 has no header, so only its footer identifies it.
+bool RecordEffects::is_request_record() const {
+  const std::string_view data = record_.main_data;
+  return find_session_key(record_) && !parse_clean_stop(data) &&
+         !data.starts_with(view_bytes(ReplicationFileHeader())) &&
+         !data.starts_with(view_bytes(XidReservation::kHeader));
 }
 
 void RecordEffects::apply_clean_stop(std::string_view payload) {

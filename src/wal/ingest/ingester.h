@@ -6,6 +6,7 @@
 #include <string_view>
 
 #include "common/status.h"
+#include "wal/shard_wal.h"
 #include "wal/version.h"
 
 namespace baton::wal {
@@ -21,6 +22,8 @@ class Ingester {
   /// Continues at the get_record_end_lsn of the ingester that made `snapshot`.
   static StatusOr<std::unique_ptr<Ingester>> restore(std::string_view snapshot);
   ~Ingester();
+  /// Returns an ingester with the same state that continues at get_record_end_lsn.
+  [[nodiscard]] std::unique_ptr<Ingester> clone() const;
 
   /// Consumes `wal`, which starts at get_received_lsn and may end anywhere. The sink receives the
   /// versions of all shards. After an error (a damaged or unknown record) the ingester is unusable.
@@ -30,6 +33,13 @@ class Ingester {
   /// `unix_time_us`, and then returns true and accepts no more WAL. Finds branch points.
   StatusOr<bool> ingest_until_time(std::string_view wal, int64_t unix_time_us, VersionSink& sink);
 
+  /// Like `ingest`, but returns what each of `shard_count` shards needs of `wal`.
+  StatusOr<SplitWal> split(std::string_view wal, uint32_t shard_count);
+  /// Has the effect of `ingest` up to wal.end_lsn, except that the sink may miss versions that the shard does
+  /// not store. `wal` starts at or below get_received_lsn. Afterwards only a clone accepts undecoded WAL.
+  Status ingest_share(const ShardWal& wal, VersionSink& sink);
+
+  [[nodiscard]] IngestPosition get_position() const { return {get_record_end_lsn(), get_received_lsn()}; }
   /// The end of the consumed bytes. Every version at or below it has been emitted.
   [[nodiscard]] Lsn get_received_lsn() const;
   /// The end of the last complete record, where a restored ingester or a branch continues.

@@ -44,4 +44,31 @@ Status RecordEffects::apply_all() {
   return is_malformed_ || reader_.has_overrun() ? make_malformed_error(record_) : OkStatus();
 }
 
+bool RecordEffects::is_summarizable() const {
+  switch (record_.resource_manager) {
+    case RM_XLOG_ID:
+      return record_.info == XLOG_FPI || record_.info == XLOG_FPI_FOR_HINT || is_request_record();
+    case RM_XACT_ID:
+      return is_transaction_record_summarizable();
+    case RM_MULTIXACT_ID:
+      return record_.info != XLOG_MULTIXACT_TRUNCATE_ID;
+    case RM_CLOG_ID:
+    case RM_STANDBY_ID:
+    case RM_HEAP2_ID:
+    case RM_HEAP_ID:
+    case RM_BTREE_ID:
+    case RM_HASH_ID:
+    case RM_GIN_ID:
+    case RM_GIST_ID:
+    case RM_SEQ_ID:
+    case RM_SPGIST_ID:
+    case RM_BRIN_ID:
+    case RM_GENERIC_ID:
+    case RM_LOGICALMSG_ID:
+      return true;
+    default:
+      return false;
+  }
+}
+
 }  // namespace baton::wal

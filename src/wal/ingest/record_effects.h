@@ -22,6 +22,10 @@ class RecordEffects {
 
   Status apply_all();
 
+  /// Returns true only if the record changes nothing in `state` but the fields of Progress and the sizes of
+  /// forks that grow. A shard then needs only its own versions of it. Call it before apply_all.
+  [[nodiscard]] bool is_summarizable() const;
+
  private:
   // control_effects.cc
   void apply_xlog_record();
@@ -29,11 +33,13 @@ class RecordEffects {
   void apply_online_checkpoint();
   void apply_parameter_change();
   void apply_baton_record();
+  [[nodiscard]] bool is_request_record() const;
   void apply_clean_stop(std::string_view payload);
   void apply_xid_reservation();
 
   // transaction_effects.cc
   void apply_transaction_record();
+  [[nodiscard]] bool is_transaction_record_summarizable() const;
   void finish_transaction(uint8_t status);
   void set_transaction_statuses(uint32_t xid, std::string_view subtransactions, uint8_t status);
   void prepare_transaction();

@@ -10,6 +10,12 @@ namespace {
 /// Compares 32-bit counters that wrap around.
 bool precedes(uint32_t left, uint32_t right) { return static_cast<int32_t>(left - right) < 0; }
 
+/// Consumes the start of a commit or abort record, and returns its XACT_XINFO flags.
+uint32_t read_transaction_parts(const Record& record, ByteReader& reader) {
+  reader.read_value<TimestampTz>();
+  return (record.info & XLOG_XACT_HAS_INFO) != 0 ? reader.read_value<uint32_t>() : 0;
+}
+
 }  // namespace
 
 std::optional<int64_t> find_transaction_time_us(const Record& record) {
@@ -42,9 +48,20 @@ void RecordEffects::apply_transaction_record() {
   }
 }
 
+bool RecordEffects::is_transaction_record_summarizable() const {
+  const uint8_t operation = record_.info & XLOG_XACT_OPMASK;
+  if (operation == XLOG_XACT_ASSIGNMENT || operation == XLOG_XACT_INVALIDATIONS) return true;
+  if (operation != XLOG_XACT_COMMIT && operation != XLOG_XACT_ABORT) return false;
+  ByteReader reader(record_.main_data);
+  const uint32_t parts = read_transaction_parts(record_, reader);
+  const UncommittedRelations& relations = state_.uncommitted_relations;
+  return (parts & (XACT_XINFO_HAS_RELFILELOCATORS | XACT_XINFO_HAS_TWOPHASE | XACT_XINFO_HAS_ORIGIN)) == 0 &&
+         ((parts & XACT_XINFO_HAS_SUBXACTS) != 0 ? relations.is_empty()
+                                                 : !relations.has_transaction(record_.xid));
+}
+
 void RecordEffects::finish_transaction(uint8_t status) {
-  reader_.read_value<TimestampTz>();
-  const uint32_t parts = (record_.info & XLOG_XACT_HAS_INFO) != 0 ? reader_.read_value<uint32_t>() : 0;
+  const uint32_t parts = read_transaction_parts(record_, reader_);
   const auto read_array_part = [&](uint32_t part, size_t element_size) {
     return (parts & part) != 0 ? reader_.read_counted_array(element_size) : std::string_view();
   };

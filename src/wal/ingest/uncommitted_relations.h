@@ -21,6 +21,9 @@ class UncommittedRelations {
   /// Returns and forgets a fork of every relation.
   std::vector<PageKey> take_relations();
 
+  [[nodiscard]] bool is_empty() const { return forks_by_xid_.empty(); }
+  [[nodiscard]] bool has_transaction(uint32_t xid) const { return forks_by_xid_.contains(xid); }
+
   void save(proto::IngesterSnapshot& snapshot) const;
   void load(const proto::IngesterSnapshot& snapshot);
 

@@ -6,6 +6,7 @@
 #include "common/file.h"
 #include "common/units.h"
 #include "wal/ingest/slru.h"
+#include "wal/replication_files.h"
 #include "wal/startup/archive.h"
 #include "wal/startup/relation_filter.h"
 #include "wal/startup/term_start.h"
@@ -43,7 +44,17 @@ class ArchiveBuilder {
  public:
   ArchiveBuilder(const ClusterState& cluster, const PageReader& read_pages, Lsn read_lsn, ArchiveScope scope)
       : cluster_(cluster), read_pages_(read_pages), read_lsn_(read_lsn), scope_(scope) {
-    for (const auto& [path, content] : cluster.files) archive_.add_entry(path, content);
+    std::string mappings;
+    for (const auto& [path, content] : cluster.files) {
+      if (!path.starts_with(kMappingFilePrefix)) {
+        archive_.add_entry(path, content);
+        continue;
+      }
+      mappings.append(path, kMappingFilePrefix.size()).push_back('\0');
+      append_value(mappings, static_cast<uint32_t>(content.size()));
+      mappings += content;
+    }
+    if (!mappings.empty()) archive_.add_entry(kPackedMappingsFile, mappings);
   }
 
   void add_control_file(ControlFileData control) {
@@ -179,8 +190,8 @@ class ArchiveBuilder {
 };
 
 StatusOr<Startup> build_primary_startup(const StartupState& state, const PageReader& read_pages,
-                                        ArchiveScope scope, bool keeps_clean_stop) {
-  ASSIGN_OR_RETURN(TermStart term_start, build_term_start(state, keeps_clean_stop, get_unix_time_us()));
+                                        ArchiveScope scope) {
+  ASSIGN_OR_RETURN(TermStart term_start, build_term_start(state, get_unix_time_us()));
   ControlFileData control = state.cluster.control;
   const SkippedXids skipped_xids{control.checkPointCopy.nextXid.value, term_start.checkpoint.nextXid.value};
   control.state = DB_SHUTDOWNED;
@@ -217,10 +228,18 @@ StatusOr<Startup> build_replica_startup(const ClusterState& cluster, const PageR
 
 }  // namespace
 
-StatusOr<Startup> build_startup(const StartupState& state, const PageReader& read_pages, ArchiveScope scope,
-                                bool keeps_clean_stop) {
+StatusOr<Startup> build_startup(const StartupState& state, const PageReader& read_pages, ArchiveScope scope) {
   return state.is_replica ? build_replica_startup(state.cluster, read_pages, scope)
-                          : build_primary_startup(state, read_pages, scope, keeps_clean_stop);
+                          : build_primary_startup(state, read_pages, scope);
+}
+
+std::shared_ptr<const StartupState> skip_xid_epochs(const StartupState& state) {
+  constexpr uint64_t kSkippedXidCount = uint64_t{2} << 32;
+  const auto result = std::make_shared<StartupState>(state);
+  result->cluster.control.checkPointCopy.nextXid.value += kSkippedXidCount;
+  result->cluster.reserved_xid_limit += kSkippedXidCount;
+  result->cluster.rename_two_phase_files();
+  return result;
 }
 
 bool has_unlogged_relations(const StartupState& state) { return !state.init_forks.empty(); }

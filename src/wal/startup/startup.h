@@ -33,14 +33,18 @@ enum class ArchiveScope {
 inline constexpr const char* kOmittedFilesPath = "baton.omitted";
 
 /// Builds what a compute starts from: a primary or a replica, depending on the origin of `state`.
-/// `keeps_clean_stop` is as in proto::GetStartupArchiveRequest.
 StatusOr<Startup> build_startup(const StartupState& state, const PageReader& read_pages,
-                                ArchiveScope scope = ArchiveScope::kComplete, bool keeps_clean_stop = false);
+                                ArchiveScope scope = ArchiveScope::kComplete);
 
 /// Creates the database from which every tenant starts, by running initdb in `scratch_directory`. Emits
 /// one image per key, all at the get_record_end_lsn of the returned Ingester snapshot, in any key order.
 StatusOr<std::string> create_template(const PostgresRuntime& runtime,
                                       const std::filesystem::path& scratch_directory, VersionSink& sink);
+
+/// Returns a primary's `state` with the same 32-bit transaction ids, two epochs later. PostgreSQL then
+/// reports no status for any earlier id, or for the next 2^32 ids, which a lost continuation of the log may
+/// have used.
+std::shared_ptr<const StartupState> skip_xid_epochs(const StartupState& state);
 
 bool has_unlogged_relations(const StartupState& state);
 

@@ -42,7 +42,7 @@ uint64_t abort_reserved_xids(const ClusterState& cluster, int64_t postgres_time_
 
 }  // namespace
 
-StatusOr<TermStart> build_term_start(const StartupState& state, bool keeps_clean_stop, int64_t unix_time_us) {
+StatusOr<TermStart> build_term_start(const StartupState& state, int64_t unix_time_us) {
   const int64_t postgres_time_us = unix_time_us - kPostgresEpochUnixTimeUs;
   Encoder encoder(state.position, state.log_end);
   if (state.is_in_switch_padding) {
@@ -57,7 +57,8 @@ StatusOr<TermStart> build_term_start(const StartupState& state, bool keeps_clean
 
   CheckPoint checkpoint = state.cluster.control.checkPointCopy;
   checkpoint.nextXid.value = abort_reserved_xids(state.cluster, postgres_time_us, encoder);
-  if (keeps_clean_stop && state.cluster.files.contains(kCleanStopFile)) {
+  // A failed start keeps the state of a clean stop. The compute revokes it before its first client.
+  if (state.cluster.files.contains(kCleanStopFile)) {
     xl_restore_point point = {.rp_time = postgres_time_us};
     kKeptCleanStopName.copy(point.rp_name, sizeof(point.rp_name) - 1);
     encoder.add_record(RM_XLOG_ID, XLOG_RESTORE_POINT, InvalidTransactionId,

@@ -15,6 +15,6 @@ struct TermStart {
 };
 
 /// Closes a partial record, aborts the reserved transaction ids that have no record, and adds a checkpoint.
-StatusOr<TermStart> build_term_start(const StartupState& state, bool keeps_clean_stop, int64_t unix_time_us);
+StatusOr<TermStart> build_term_start(const StartupState& state, int64_t unix_time_us);
 
 }  // namespace baton::wal

@@ -55,10 +55,11 @@ def test_isolation_suite(suite_cluster, suite_directory):
     assert not failures, format_failures(failures)
 
 
-def test_regression_suite_with_minimal_caches_then_rebuild(suite_cluster, suite_directory):
+@pytest.mark.parametrize("shard_count", [1, 4])
+def test_regression_suite_with_minimal_caches_then_rebuild(suite_cluster, suite_directory, shard_count):
     # The suite expects VACUUM to remove every dead row, which a replica's feedback would prevent.
     settings = {**MINIMAL_CACHE_SETTINGS, "hot_standby_feedback": "off", "max_standby_streaming_delay": "-1"}
-    suite_cluster.create_tenant("small", "--replicas", 1, settings=settings)
+    suite_cluster.create_tenant("small", "--replicas", 1, "--shards", shard_count, settings=settings)
     failures = run_regression_suite(suite_cluster, "small", suite_directory, ignore_plans=True)
     assert not failures, format_failures(failures)
     check_verified_pages(suite_cluster, "small", min_page_count=20000)

@@ -24,6 +24,9 @@ def test_slot_continues_with_ten_thousand_rewrite_mappings(cluster):
 
     wipe_compute_and_pageservers(cluster, "shop")
 
+    # The start creates none of the files, and the first decoding all.
+    assert cluster.query(count_mappings, name="shop", admin=True) == [(0,)]
+    cluster.query("SELECT FROM pg_logical_slot_peek_changes('feed', NULL, 1)", name="shop", admin=True)
     assert cluster.query(count_mappings, name="shop", admin=True)[0][0] >= MAPPING_COUNT
     changes = "SELECT data FROM pg_logical_slot_get_changes('feed', NULL, NULL) WHERE data ^@ 'table'"
     assert cluster.query(changes, name="shop", admin=True) == [("table public.parcel: INSERT: id[integer]:1",)]

@@ -1,6 +1,7 @@
 """A transaction that fails leaves its slot where it was, and one that succeeds moves it."""
 
 import contextlib
+import itertools
 import random
 
 import pytest
@@ -24,7 +25,8 @@ FAILURE = "SELECT 1 / 0"
 @contextlib.contextmanager
 def create_feed(cluster, name, transaction_count):
     """Yields a connection to a new tenant whose slot has `transaction_count` transactions."""
-    cluster.create_tenant(name, settings={"wal_level": "logical", "shared_buffers": "32MB"})
+    settings = {"wal_level": "logical", "shared_buffers": "32MB", "max_prepared_transactions": 1}
+    cluster.create_tenant(name, settings=settings)
     with cluster.connect(name, admin=True) as connection:
         connection.execute(
             """CREATE TABLE parcel (id int); CREATE PUBLICATION feed FOR TABLE parcel;
@@ -92,6 +94,29 @@ def test_random_transactions_move_the_slot_as_the_model_does(shared_cluster, see
             if index % 15 == 14:
                 shared_cluster.swap(name)
             assert get_value(observer, COUNT_REMAINING) == remaining_count, (index, requests)
+
+
+def test_prepared_transaction_moves_the_slot_only_if_it_commits(shared_cluster):
+    remaining_count = 30
+    with create_feed(shared_cluster, "prepared", remaining_count) as reader:
+        for move, outcome, later_step in itertools.product(MOVES, ("COMMIT", "ROLLBACK"), ("read", "swap")):
+            reader.execute(f"BEGIN; {move}; {move}; PREPARE TRANSACTION 'batch'")
+            later_read_count = 2 if later_step == "read" else 0
+            for _ in range(later_read_count):
+                reader.execute(READ)
+            reader.execute(f"{outcome} PREPARED 'batch'")
+            if later_step == "swap":
+                shared_cluster.swap("prepared")
+            remaining_count -= 2 + later_read_count if outcome == "COMMIT" else 0
+
+            assert get_value(reader, COUNT_REMAINING) == remaining_count, (move, outcome, later_step)
+
+        for move in MOVES:
+            reader.execute(f"BEGIN; {move}; PREPARE TRANSACTION 'batch'")
+            shared_cluster.swap("prepared")
+            reader.execute("ROLLBACK PREPARED 'batch'")
+
+            assert get_value(reader, COUNT_REMAINING) == remaining_count, move
 
 
 def test_termination_of_a_running_request_reverts_its_read(shared_cluster):

@@ -1,5 +1,6 @@
 """Transaction ids, multixact ids and member offsets pass 2^32 on a cluster, with swaps, a replica and a branch."""
 
+import psycopg
 import pytest
 
 from support.computes import crash_primary
@@ -135,3 +136,23 @@ def test_rows_and_outcomes_survive_wraparound(wrapping_cluster):
     assert read_items(cluster) == read_items(cluster, replica=True) != expected_items
     # Shard 1 stores no SLRU page, and has to ingest past the truncations too.
     cluster.run("tenant", "flush", TENANT, timeout=60)
+
+
+def test_branch_of_a_tenant_at_the_stop_limit_has_a_primary(suite_cluster, suite_directory):
+    cluster = suite_cluster
+    cluster.create_tenant("stopped", settings={"max_prepared_transactions": 1, "autovacuum": "off"})
+    with cluster.connect("stopped", admin=True) as connection:
+        install_wal_injector(connection, suite_directory)
+        connection.execute("CREATE TABLE item AS SELECT 1")
+        connection.execute("BEGIN; INSERT INTO item VALUES (2); PREPARE TRANSACTION 'forgotten'")
+        xid = get_value(connection, "SELECT transaction::text::bigint FROM pg_prepared_xacts") + EPOCH // 2 - 3_000_000
+        insert_wal_record(connection, CLOG_ZEROPAGE, "q", xid // XIDS_PER_PAGE)
+        insert_wal_record(connection, MULTIXACT_CREATE_ID, "IIIII", 1, 1, 1, xid, 0)
+    cluster.swap("stopped")
+
+    cluster.run("tenant", "branch", "stopped", "rehearsal", timeout=120)
+
+    assert cluster.query("TABLE item", name="rehearsal", admin=True) == [(1,)]
+    with pytest.raises(psycopg.errors.ProgramLimitExceeded):
+        cluster.query("INSERT INTO item VALUES (3)", name="rehearsal", admin=True)
+    cluster.query("ROLLBACK PREPARED 'forgotten'", name="rehearsal", admin=True)

@@ -130,7 +130,10 @@ def test_keeper_that_missed_the_later_commits_does_not_vouch_for_restored_peers(
     assert list_items(url) == [1]
 
 
-def test_restored_machines_await_a_down_page_server_that_the_controller_has_replaced(new_cluster, tmp_path):
+@pytest.mark.parametrize("are_keepers_late", [False, True])
+def test_restored_machines_await_a_down_page_server_that_the_controller_has_replaced(
+    new_cluster, tmp_path, are_keepers_late
+):
     cluster = new_cluster
     cluster.start("--pageservers=3", node_options=NO_UPLOADS)
     url = cluster.get_url()
@@ -144,13 +147,19 @@ def test_restored_machines_await_a_down_page_server_that_the_controller_has_repl
     restore_disks(cluster, node_ids, tmp_path)
     settings_path = cluster.directory / "nodes/controller-1.toml"
     settings_path.write_text('dead_timeout = "3s"\n' + settings_path.read_text())
-    start_nodes(cluster, list_other_ids(cluster, [owner_id, "controller-1"]))
-    wait_for_refusal(cluster, [owner_id])
+    start_nodes(cluster, list_other_ids(cluster, [owner_id, "controller-1", *KEEPER_IDS]))
+    early_ids = [] if are_keepers_late else KEEPER_IDS
+    if early_ids:
+        start_nodes(cluster, early_ids)
+        wait_for_refusal(cluster, [owner_id])
 
     cluster.start_node("controller-1")
     wait_until(lambda: owner_id not in cluster.get_tenant()["pageservers"], f"the replacement of {owner_id}")
-    for keeper_id in KEEPER_IDS:
+    for keeper_id in early_ids:
         cluster.kill_node(keeper_id)
+    # A keeper's cached catalog would still name the replaced page server.
+    for keeper_id in KEEPER_IDS:
+        (cluster.directory / "data" / keeper_id / "catalog.cache").unlink()
     start_nodes(cluster, KEEPER_IDS)
     wait_for_refusal(cluster, [owner_id])
 
@@ -196,6 +205,40 @@ def test_restored_log_of_another_history_is_refused_although_it_is_longer(new_cl
     wait_until(lambda: cluster.get_tenant()["state"] == "diverged", "the detection of the fork")
     assert "Two histories diverge" in cluster.run("tenant", "recover", "main", "--accept-data-loss").stdout
     assert list_items(url) == list(range(1, 5001))
+
+
+@pytest.mark.parametrize("uploaded_data", ["wal", "pages"])
+def test_restored_log_of_another_history_is_diverged_although_it_is_shorter(new_cluster, tmp_path, uploaded_data):
+    """The stored history ends in a later term, so its end alone does not show the fork."""
+    cluster = new_cluster
+    url = cluster.start(node_options=NO_UPLOADS)
+    run_sql(url, "CREATE TABLE item (id int)")
+    node_ids = cluster.list_local_node_ids()
+    machine_ids = list_other_ids(cluster, ["blob-1"])
+    back_up_machines(cluster, node_ids, tmp_path / "common")
+    insert_item(url, 0)
+    cluster.stop()
+    copy_disks(cluster, machine_ids, tmp_path / "shorter")
+    restore_disks(cluster, node_ids, tmp_path / "common")
+    cluster.start()
+    run_sql(url, "INSERT INTO item SELECT generate_series(1, 5000)")
+    cluster.swap()
+    insert_item(url, 5001)
+    if uploaded_data == "pages":
+        upload_shard(cluster, "main", 0, 1)
+    else:
+        lsn = run_sql(url, "SELECT pg_current_wal_lsn() - '0/0'")
+        request = f"timeline: 0x{cluster.get_tenant()['timeline']} lsn: {lsn}"
+        call_node(cluster, "keeper-1", "UploadLogRequest", request, "LogState")
+        for server_id in STORE_IDS[1:]:
+            cluster.kill_node(server_id)
+    cluster.stop()
+    restore_disks(cluster, machine_ids, tmp_path / "shorter")
+    start_nodes(cluster, node_ids)
+
+    wait_until(lambda: cluster.get_tenant()["state"] == "diverged", "the detection of the fork", timeout=30)
+    assert "Two histories diverge" in cluster.run("tenant", "recover", "main", "--accept-data-loss").stdout
+    assert list_items(url) in ([0], list(range(1, 5002)))
 
 
 def test_restored_machines_do_not_continue_a_timeline_that_was_replaced_since(cluster, tmp_path):

@@ -1,6 +1,7 @@
-"""A restored dump gives each token the outcome that it has in the source."""
+"""After a move, each token has the outcome that it has in the source, or an error."""
 
 import random
+import re
 
 import psycopg
 import pytest
@@ -11,6 +12,7 @@ from support.cluster import run_program
 from support.pgbench_tables import execute_on
 from support.plain_postgres import run_plain_postgres
 from support.storage import get_value
+from support.waiting import wait_until
 
 
 def get_database_url(cluster, database, name="main", admin=False):
@@ -23,11 +25,13 @@ def create_database(cluster, database, options=""):
 
 
 def get_outcomes(url, tokens):
+    """An error counts as the outcome "purged" or "unknown"."""
+
     def get_outcome(token):
         try:
             return get_value(connection, "SELECT baton.get_outcome(%s)", [token])
-        except errors.ObjectNotInPrerequisiteState:
-            return "purged"
+        except errors.ObjectNotInPrerequisiteState as error:
+            return error.diag.message_primary.split()[-1]
 
     with psycopg.connect(url, autocommit=True, client_encoding="UTF8") as connection:
         return {token: get_outcome(token) for token in tokens}
@@ -73,7 +77,7 @@ def restore_script(url, *dump_arguments, directory):
 )
 def test_script_adds_its_tokens_to_those_of_the_target(shared_cluster, outcomes, tmp_path, database, argument):
     url = create_database(shared_cluster, database)
-    expected_outcomes = outcomes | add_random_tokens(url, seed=1, count=40)
+    expected_outcomes = outcomes | {"unused": "aborted"} | add_random_tokens(url, seed=1, count=40)
     restore_script(url, argument, shared_cluster.get_url(), directory=tmp_path)
 
     aborted_token = next(token for token, outcome in outcomes.items() if outcome == "aborted")
@@ -92,7 +96,99 @@ def test_parallel_dump_restores_its_tokens_into_a_database_from_template0(shared
     )
 
     assert repetition.stderr == ""
-    assert get_outcomes(url, outcomes) == outcomes
+    assert get_outcomes(url, [*outcomes, "unused"]) == outcomes | {"unused": "aborted"}
+
+
+@pytest.mark.parametrize(
+    "source_encoding, target_encoding", [("UTF8", "LATIN1"), ("LATIN9", "UTF8"), ("LATIN1", "EUC_JP")]
+)
+def test_purged_tokens_survive_another_encoding(shared_cluster, tmp_path, source_encoding, target_encoding):
+    options = "TEMPLATE template0 LOCALE_PROVIDER libc LOCALE 'C' ENCODING"
+    source_url = create_database(shared_cluster, f"from_{source_encoding.lower()}", f"{options} {source_encoding}")
+    url = create_database(shared_cluster, f"to_{target_encoding.lower()}", f"{options} {target_encoding}")
+    execute_on(source_url, "CREATE EXTENSION baton")
+    expected_outcomes = add_random_tokens(source_url, seed=2, count=10) | {"inutilisé": "aborted"}
+    restore_script(url, "--encoding=UTF8", source_url, directory=tmp_path)
+
+    assert get_outcomes(url, expected_outcomes) == expected_outcomes
+
+
+@pytest.mark.parametrize("database, argument", [("selected_copy", "--no-owner"), ("selected_inserts", "--inserts")])
+def test_outcome_is_unknown_after_a_restore_of_one_table(shared_cluster, outcomes, tmp_path, database, argument):
+    url = create_database(shared_cluster, database)
+    run_program("pg_dump", "--format=custom", argument, "--file", tmp_path / "dump", shared_cluster.get_url())
+    run_program("pg_restore", "--table=payment", "--schema-only", "--dbname", url, tmp_path / "dump")
+    assert get_outcomes(url, ["before"]) == {"before": "aborted"}
+
+    run_program("pg_restore", "--table=payment", "--data-only", "--dbname", url, tmp_path / "dump")
+    assert set(get_outcomes(url, outcomes).values()) == {"unknown"}
+    copy_url = create_database(shared_cluster, f"copy_of_{database}")
+    restore_script(copy_url, url, directory=tmp_path)
+    assert get_outcomes(copy_url, ["before", "unused"]) == {"before": "aborted", "unused": "unknown"}
+
+    run_program("pg_restore", "--data-only", "--dbname", url, tmp_path / "dump")
+    assert get_outcomes(url, [*outcomes, "unused"]) == outcomes | {"unused": "aborted"}
+
+
+def test_outcome_is_unknown_after_an_unpatched_pg_dump(shared_cluster, outcomes, tmp_path):
+    """Debian 12 has no pg_dump 17, so this removes from a script what patch 94 has added."""
+    url = create_database(shared_cluster, "unpatched", "TEMPLATE template0")
+    script = run_program("pg_dump", "--exclude-extension=baton", shared_cluster.get_url()).stdout
+    (tmp_path / "dump.sql").write_text(re.sub(r"(pg_source_tokens)_\d+", r"\1", script))
+
+    for token in ("first", "second"):
+        assert "lacks the transaction tokens" in run_program("psql", "--file", tmp_path / "dump.sql", url).stderr
+        assert get_outcomes(url, [token]) == {token: "unknown"}
+        with pytest.raises(errors.ActiveSqlTransaction):
+            execute_on(url, "BEGIN; SET outcome_tokens.complete = on")
+        execute_on(url, "SET outcome_tokens.complete = on")
+        assert get_outcomes(url, [token]) == {token: "aborted"}
+
+
+def test_dump_without_rows_of_tagged_transactions_has_no_marker(shared_cluster, outcomes):
+    url = create_database(shared_cluster, "untagged")
+    assert get_outcomes(url, ["unused"]) == {"unused": "aborted"}
+
+    assert "pg_source_tokens" not in run_program("pg_dump", url).stdout
+    assert "pg_source_tokens" not in run_program("pg_dump", "--schema-only", shared_cluster.get_url()).stdout
+
+
+@pytest.mark.parametrize("streaming", ["off", "on", "parallel"])
+def test_outcome_is_unknown_once_a_subscription_delivers_tagged_rows(shared_cluster, streaming):
+    name = f"streaming_{streaming}"
+    settings = {"wal_level": "logical", "logical_decoding_work_mem": "64kB", "shared_buffers": "32MB"}
+    shared_cluster.create_tenant(name, settings=settings)
+    source_url = shared_cluster.get_url(name, admin=True)
+    execute_on(source_url, "CREATE TABLE payment AS SELECT 0 AS id; CREATE PUBLICATION feed FOR ALL TABLES")
+
+    def wait_for_payment(url, payment_id):
+        wait_until(lambda: execute_on(url, "SELECT max(id) FROM payment") == [(payment_id,)], "the subscriber")
+
+    def subscribe(database):
+        execute_on(source_url, f"CREATE DATABASE {database}")
+        execute_on(source_url, f"SELECT pg_create_logical_replication_slot('{database}', 'pgoutput')")
+        url = get_database_url(shared_cluster, database, name, admin=True)
+        execute_on(
+            url,
+            f"""CREATE TABLE payment (id int); CREATE SUBSCRIPTION {database} CONNECTION '{source_url}'
+                PUBLICATION feed WITH (create_slot = false, streaming = {streaming})""",
+        )
+        return url
+
+    def get_outcome_after_payment(payment_id, is_tagged):
+        tag = f"SELECT baton.tag_transaction('{payment_id}');" if is_tagged else ""
+        execute_on(source_url, f"{tag} INSERT INTO payment SELECT {payment_id} FROM generate_series(1, 2000)")
+        wait_for_payment(early_url, payment_id)
+        return get_outcomes(early_url, [str(payment_id)])[str(payment_id)]
+
+    early_url = subscribe("early")
+    assert get_outcome_after_payment(1, is_tagged=False) == "aborted"
+    assert get_outcome_after_payment(2, is_tagged=True) == "unknown"
+    late_url = subscribe("late")
+    wait_for_payment(late_url, 2)
+    assert get_outcomes(late_url, ["2"]) == {"2": "unknown"}
+    execute_on(early_url, "SET outcome_tokens.complete = on")
+    assert get_outcome_after_payment(3, is_tagged=True) == "aborted"
 
 
 def test_dump_with_tokens_restores_into_stock_postgres(shared_cluster, outcomes, tmp_path):

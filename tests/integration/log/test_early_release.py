@@ -5,12 +5,11 @@ import select
 import signal
 import socket
 
-import psutil
 import pytest
 
-from support.computes import connect_to_compute
+from support.computes import connect_to_compute, stall_log
 from support.libpq_requests import has_result, read_error, read_result, send_query
-from support.processes import find_processes, kill_tree, resume_processes, send_signal
+from support.processes import find_processes, kill_tree, send_signal
 from support.storage import get_value
 from support.waiting import wait_until
 
@@ -26,14 +25,14 @@ VACUUM = "VACUUM (INDEX_CLEANUP on, TRUNCATE off) items"
 @pytest.fixture
 def connect(shared_cluster):
     shared_cluster.query(
-        f"""DROP TABLE IF EXISTS items, others;
+        f"""DROP TABLE IF EXISTS items, others, events, unlogged_events;
             CREATE TABLE items (id int PRIMARY KEY, value int) WITH (autovacuum_enabled = off);
             INSERT INTO items VALUES (1, 0), (2, 0);
             CREATE TABLE others AS SELECT 1 AS id;
             CREATE OR REPLACE FUNCTION count_in_worker() RETURNS bigint LANGUAGE plpgsql SET debug_parallel_query = on
               AS $$ BEGIN RETURN ({SEQUENTIAL_SCAN}); END $$"""
     )
-    # Sets every hint bit. A lookup in pg_xact also depends on the commits of the neighboring transaction ids.
+    # Loads every page, because a read from a page server can wait for the flush.
     shared_cluster.query("VACUUM (FREEZE)", admin=True)
     with contextlib.ExitStack() as stack:
 
@@ -43,19 +42,6 @@ def connect(shared_cluster):
             return connection
 
         yield open_connection
-
-
-@contextlib.contextmanager
-def stall_log(cluster):
-    """Stops all flushes while term checks pass and no swap can start. Yields the postmaster's process id."""
-    postmaster_pid = cluster.wait_for_primary()["primary"]["pid"]
-    processes = [psutil.Process(node["pid"]) for node in cluster.list_nodes("agent")]
-    processes += find_processes(postmaster_pid, "baton proposer")
-    send_signal(processes, signal.SIGSTOP)
-    try:
-        yield postmaster_pid
-    finally:
-        resume_processes(processes[::-1])
 
 
 def wait_for_condition(postmaster_pid, observer, condition):
@@ -133,6 +119,57 @@ def test_no_reader_sees_a_frozen_row_whose_insertion_is_lost(shared_cluster, con
         kill_tree(postmaster_pid)
     assert read_error(writer)[0] == "40001"
     assert read_result(reader).get_value(0, 0) == b"0"
+
+
+def test_only_untracked_statements_wait_for_an_unrelated_commit(shared_cluster, connect):
+    tracked_statements = [
+        "BEGIN ISOLATION LEVEL SERIALIZABLE",
+        "ROLLBACK",
+        "BEGIN ISOLATION LEVEL REPEATABLE READ",
+        "SET LOCAL app.name = 'a'",
+        "SELECT value, to_char(now(), 'YYYY'), gen_random_uuid() FROM items WHERE id = 2 FOR UPDATE",
+        "SAVEPOINT nested",
+        "UPDATE items SET value = value + 1 WHERE id = 2",
+        "INSERT INTO items VALUES (3, 0) ON CONFLICT DO NOTHING",
+        "INSERT INTO events VALUES (2) RETURNING to_jsonb(events)",
+        "RELEASE nested",
+        "DO 'BEGIN PERFORM sum(item_id) FROM events, generate_series(1, 2); END'",
+        "ROLLBACK",
+        "BEGIN; SELECT * FROM others",
+        "COMMIT",
+    ]
+    untracked_statements = [
+        "SELECT pg_current_snapshot()",
+        "SELECT count(*) FROM pg_locks",
+        "SELECT n_live_tup FROM pg_stat_user_tables",
+        "SELECT pg_try_advisory_xact_lock(1)",
+        "SELECT baton.get_session_lsn()",
+        "SELECT * FROM unlogged_events",
+        "SELECT * FROM others TABLESAMPLE system (100)",
+        "SELECT 1 / 0",
+        "EXPLAIN SELECT 1",
+        "DO 'DECLARE snapshot text := pg_current_snapshot(); BEGIN END'",
+        "BEGIN ISOLATION LEVEL SERIALIZABLE; SELECT * FROM others; COMMIT",
+    ]
+    writer, observer, client, cursor_reader, *readers = [connect() for _ in range(len(untracked_statements) + 4)]
+    client.execute(
+        """CREATE TABLE events (item_id int REFERENCES items) PARTITION BY LIST (item_id);
+           CREATE TABLE all_events PARTITION OF events DEFAULT;
+           CREATE UNLOGGED TABLE unlogged_events ()"""
+    )
+    cursor_reader.execute("BEGIN; DECLARE snapshots CURSOR FOR SELECT pg_current_snapshot()")
+    writer.execute("BEGIN; UPDATE items SET value = 1 WHERE id = 1")
+    xid = get_value(writer, "SELECT pg_current_xact_id()")
+    with stall_log(shared_cluster) as postmaster_pid:
+        start_commit(postmaster_pid, writer, observer, xid)
+        for statement in tracked_statements:
+            send_query(client, statement)
+            assert has_result(client, 30), statement
+            while result := read_result(client):
+                assert not result.error_message, statement
+        for reader, statement in zip([cursor_reader, *readers], ["FETCH snapshots", *untracked_statements]):
+            send_query(reader, statement)
+            assert not has_result(reader, HOLD_TIME), statement
 
 
 def test_updates_of_one_row_do_not_wait_for_each_others_flush(shared_cluster, connect):

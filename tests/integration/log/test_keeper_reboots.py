@@ -7,19 +7,11 @@ import psycopg
 import pytest
 
 from support.cluster import run_program
-from support.keeper_certificates import wait_for_certificate
+from support.keeper_certificates import wait_for_certificate, wait_until_keeper_awaits
 from support.keeper_power import cut_power
 from support.load import WriteLoad
 from support.processes import kill_trees
 from support.restored_machines import start_nodes
-from support.waiting import wait_until
-
-
-def wait_until_keeper_awaits(cluster, keeper_id, awaited_id):
-    def is_awaited():
-        return any(wait["awaited_nodes"] == [awaited_id] for wait in cluster.get_node(keeper_id)["waits"] or [])
-
-    wait_until(is_awaited, f"{keeper_id} to await {awaited_id}")
 
 
 def test_keeper_detects_a_snapshot_from_its_last_marker_interval(new_cluster, tmp_path):

@@ -43,6 +43,21 @@ def make_keeper_series(name, *values):
 
 
 CASES = {
+    "BackupLagging": make_tenant_case("controller_backup_lag_seconds", 30, 2, "The second bucket lacks 30s of depot"),
+    "TenantsUnavailable": make_node_case("controller_unavailable_tenants", 2, 0, "2 tenants are unavailable"),
+    "NoProxyAnswers": make_case(
+        'baton_node_info{role="proxy"}', "1x10 stale", 1, "No proxy answers, so no client can connect"
+    ),
+    "NodeUnhealthy": make_node_case("node_is_disk_slow", 1, 0, "a reports an error or a slow disk"),
+    "CertificateExpiring": make_node_case(
+        "proxy_certificate_expiry_seconds", 13 * 86400, 15 * 86400, "The certificate of a expires within 14 days"
+    ),
+    "WraparoundNear": make_tenant_case(
+        "compute_xid_age", 15 * 10**8, 2 * 10**8, "depot has unfrozen ids of age 1.5G"
+    ),
+    "SlotLagging": make_tenant_case(
+        "compute_slot_lag_bytes", 2**33, 2**30, "A replication slot of depot retains 8GiB of WAL"
+    ),
     "LogDiverged": make_tenant_case(
         "keeper_log_is_diverged", 1, 0, "Two histories of depot have committed different WAL"
     ),
@@ -189,6 +204,11 @@ def test_prometheus_scrapes_every_node_and_alerts_on_real_failures(cluster, tmp_
     node_count = len(get_http_addresses(cluster))
     with run_prometheus(cluster, tmp_path) as call_api:
         wait_until(is_everything_healthy, "Prometheus to scrape every node and evaluate every rule")
+        for name in ("compute_xid_age", "proxy_certificate_expiry_seconds"):
+            wait_until(lambda: call_api(f"query?query=baton_{name}%3E0", "result"), f"a positive baton_{name}")
+        cluster.kill_node("proxy-1")
+        wait_for_alerts("TenantsUnavailable", "NoProxyAnswers")
+        cluster.start_node("proxy-1")
         cluster.run("blob", "fault", "--outage")
         cluster.run("tenant", "set", "main", "--log-quota=4MB")
         with WriteLoad(cluster.get_url(), payload_bytes=1500):

@@ -77,3 +77,21 @@ def test_shorter_retention_in_an_older_copy_of_etcd_expires_no_history(cluster, 
     cluster.run("catalog", "restore")
     cluster.run("tenant", "branch", "depot", "past", "--at", time_text)
     assert list_items(cluster.get_url("past")) == [1]
+
+
+def test_restoration_without_the_backup_gets_its_later_tenants_afterwards(cluster, tmp_path):
+    url = restore_and_change_etcd(cluster, tmp_path)
+    keeper_ids = ["keeper-1", "keeper-2", "keeper-3"]
+    for keeper_id in keeper_ids:
+        cluster.stop_node(keeper_id)
+    cluster.kill_node("etcd-1", wipe=True)
+    cluster.start_node("etcd-1")
+    assert "Restored 1 tenants" in cluster.run("catalog", "restore", "--skip-unreachable").stdout
+
+    cluster.start_node("blob-1")
+    wait_until(lambda: "late" in cluster.run("tenant", "list").stdout, "the tenant that only the backup has")
+    start_nodes(cluster, keeper_ids)
+    assert "Restored 0 tenants" in cluster.run("catalog", "restore").stdout
+    assert "needs an empty etcd" in cluster.run("catalog", "restore", check=False).stderr
+    cluster.run("tenant", "create", "late", "--if-not-exists")
+    assert list_items(url) == [1]

@@ -51,6 +51,16 @@ def test_agent_hands_its_primary_over_and_takes_none_until_it_has_space(cluster,
     load.check_durability()
 
 
+def test_temporary_files_fail_before_the_agent_gives_its_computes_up(cluster, agent_disks):
+    term = cluster.wait_for_primary()["term"]
+    rows = "SELECT repeat(md5(id::text), 30) FROM (SELECT generate_series(1, 1000000) AS id)"
+    with cluster.connect() as connection:
+        for statement in (f"{rows} ORDER BY 1 OFFSET 1000000", f"CREATE TEMPORARY TABLE report AS {rows}"):
+            with pytest.raises(psycopg.errors.DiskFull, match="less than 48 MB of the compute's disk is free"):
+                connection.execute(statement)
+        assert connection.execute("SELECT baton.get_term()").fetchall() == [(term,)]
+
+
 def test_replica_moves_off_a_full_disk(cluster, agent_disks):
     cluster.run("tenant", "set", "main", "--replicas=1")
     full_agent_id = wait_until(lambda: cluster.get_tenant()["replicas"], "a replica")[0]["agent"]

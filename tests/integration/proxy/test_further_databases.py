@@ -1,8 +1,11 @@
-"""PostgreSQL's programs reach every database of a tenant from the tenant's URL."""
+"""PostgreSQL's programs and frameworks reach every database of a tenant from the tenant's URL."""
+
+import sys
 
 from psycopg.conninfo import conninfo_to_dict
 
 from support.cluster import CLIENT_ENVIRONMENT, run_program
+from support.drivers import CLIENTS
 
 
 def run_psql(url, *commands, **options):
@@ -35,6 +38,13 @@ def test_maintenance_programs_reach_further_databases(cluster):
     ):
         run_program(*command, env=environment)
     assert "template1" in run_program("oid2name", env=environment).stdout
+
+
+def test_django_and_rails_create_use_and_drop_their_test_databases(cluster):
+    url = cluster.get_url()
+    assert run_program(sys.executable, "-B", CLIENTS / "django_test_database.py", url).stdout.split()[-1] == "test_main"
+    assert run_program("ruby", CLIENTS / "rails_test_database.rb", url).stdout.split()[-1] == "depot_test"
+    assert cluster.query("SELECT datname FROM pg_database WHERE datname ~ 'test'") == []
 
 
 def test_psql_command_reaches_a_database_with_the_name_of_another_tenant(cluster):

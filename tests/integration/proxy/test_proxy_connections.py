@@ -35,8 +35,8 @@ def test_new_tenant_starts_on_first_connection_and_has_own_password(shared_clust
 @pytest.mark.parametrize(
     "parameters, expected_sqlstate, expected_text",
     [
-        ({"user": "app", "database": "absent"}, "3D000", 'tenant "absent" does not exist'),
-        ({"user": "app", "database": "Ünvalid name"}, "3D000", "does not exist"),
+        ({"user": "clerk", "database": "absent"}, "3D000", 'tenant "absent" does not exist'),
+        ({"user": "clerk", "database": "Ünvalid name"}, "3D000", "does not exist"),
         ({"user": "baton_agent", "database": "main"}, "28000", "cannot connect through a proxy"),
         ({"database": "main"}, "28000", "names no user"),
         ({"user": "app", "database": "main", "application_name": "x" * 10_000}, "08P01", "the limit is 9500"),

@@ -21,7 +21,7 @@ EXAMPLES = REPOSITORY / "examples/proxy_failover"
 PROGRAMS = {
     "psycopg": ("list", [sys.executable, EXAMPLES / "connect_psycopg.py"]),
     "asyncpg": ("list", [sys.executable, EXAMPLES / "connect_asyncpg.py"]),
-    "node": ("list", ["node", EXAMPLES / "connect_node.js"]),
+    "node": ("node", ["node", EXAMPLES / "connect_node.js"]),
     "jdbc": ("jdbc", [*JAVA, CLIENTS / "ConnectJdbc.java"]),
     "rails": ("rails", ["ruby", CLIENTS / "connect_rails.rb"]),
 }

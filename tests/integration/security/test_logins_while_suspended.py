@@ -1,9 +1,13 @@
 """A login starts a tenant that has no compute if, and only if, its password is valid."""
 
+from concurrent.futures import ThreadPoolExecutor, wait
+
 import psycopg
 import pytest
 from psycopg.conninfo import conninfo_to_dict
 
+from support.namespaces import add_partition, needs_namespaces, run_in_namespaces
+from support.storage import freeze_pageservers
 from support.verifiers import make_long_verifier
 from support.waiting import wait_until
 
@@ -27,7 +31,7 @@ def rotate_passwords(cluster, name):
     cluster.run("tenant", "set", name, "--rotate-passwords")
     # An unknown tenant makes the proxy read the current catalog.
     with pytest.raises(psycopg.OperationalError, match="does not exist"):
-        cluster.connect(name, dbname="absent")
+        cluster.connect(name, dbname="absent", user="absent")
 
 
 def create_roles(cluster, name, role_count):
@@ -139,3 +143,30 @@ def test_expired_password_and_long_user_name(shared_cluster):
         check_refused_without_start(shared_cluster, "expiring", ("expired", "secret"), ("never_valid", "secret"))
         rows = shared_cluster.query("SELECT current_user", name="expiring", user=user, password="secret")
         assert rows == [(user[:63],)]
+
+
+def test_wrong_password_resumes_no_tenant_while_its_page_servers_are_silent(cluster):
+    wait_for_suspension(cluster, "main")
+    term = cluster.get_tenant()["term"]
+    url = cluster.get_url()
+
+    with ThreadPoolExecutor(1) as pool:
+        with freeze_pageservers(cluster):
+            login = pool.submit(psycopg.connect, url, password="wrong")
+            # The proxy waits 3 s for the roles, and 10 s for a primary.
+            wait([login], timeout=5)
+        with pytest.raises(psycopg.OperationalError):
+            login.result()
+
+    assert cluster.get_tenant()["term"] == term
+
+
+@needs_namespaces
+def test_proxy_that_reaches_no_page_server_checks_passwords_through_an_agent():
+    with run_in_namespaces(agent=2, proxy=1) as cluster:
+        cluster.create_tenant("shop", settings=SETTINGS)
+        wait_for_suspension(cluster, "shop")
+        add_partition(cluster, "proxy", ["proxy-1"], cluster.list_node_ids("pageserver"))
+
+        check_refused_without_start(cluster, "shop", ("app", "wrong"))
+        assert cluster.query("SELECT 1", name="shop") == [(1,)]

@@ -2,8 +2,10 @@
 
 import itertools
 
+import psycopg
 import pytest
 
+from support.plain_postgres import run_plain_postgres
 from support.storage import get_value
 
 TENANT_NUMBERS = itertools.count()
@@ -103,6 +105,20 @@ def test_prepared_statement_keeps_a_renamed_enum_label_after_a_swap(shared_clust
     session.execute("ALTER TYPE state RENAME VALUE 'sent' TO 'shipped'; EXECUTE read_state")
     shared_cluster.run("tenant", "swap", tenant_name)
     assert get_value(session, "EXECUTE read_state") == "shipped"
+
+
+def test_swap_replaces_a_dropped_enum_as_an_invalidation_does(shared_cluster, tenant_name, session):
+    def compare_labels(connection, invalidate_plans):
+        connection.execute("CREATE TYPE state AS ENUM ('sent', 'lost')")
+        connection.execute("PREPARE compare AS SELECT state 'sent' < 'lost'; EXECUTE compare")
+        connection.execute("DROP TYPE state; CREATE TYPE state AS ENUM ('lost', 'sent')")
+        invalidate_plans()
+        return get_value(connection, "EXECUTE compare")
+
+    with run_plain_postgres("app") as url, psycopg.connect(url, autocommit=True) as connection:
+        expected_result = compare_labels(connection, lambda: connection.execute("CREATE SCHEMA unrelated"))
+
+    assert compare_labels(session, lambda: shared_cluster.swap(tenant_name)) is expected_result is False
 
 
 def test_value_that_ddl_has_made_invalid_is_converted_again(shared_cluster, tenant_name, session):

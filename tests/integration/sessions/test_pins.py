@@ -59,6 +59,22 @@ def test_crash_disconnects_exactly_the_sessions_that_lose_state(shared_cluster, 
         assert client.execute(b"")[0][:3] == ("E", "FATAL", "57P01"), statement
 
 
+def test_view_lists_the_reasons_of_pinned_sessions_to_privileged_roles(shared_cluster, connect):
+    def list_pins(client, admin=True):
+        statement = "SELECT reasons, disconnected_by FROM baton.pinned_sessions WHERE pid = %s"
+        return shared_cluster.query(statement, [client.pgconn.backend_pid], admin=admin)
+
+    client = connect("LISTEN parcels")
+    assert list_pins(client) == [("LISTEN", "crash")]
+    assert list_pins(client, admin=False) == []
+    client.query("UNLISTEN *")
+    assert list_pins(client) == []
+    client.query("CREATE TEMP TABLE scratch (); SELECT pg_advisory_lock(6); LOAD 'refint'")
+    assert list_pins(client) == [("temporary object, advisory lock, library refint", "any swap")]
+    connect(f"SELECT pg_terminate_backend({client.pgconn.backend_pid})")
+    wait_until(lambda: not list_pins(client), "the removal of the terminated session")
+
+
 def test_temporary_table_of_another_session_does_not_fix_temp_buffers(connect):
     for statement in PORTABLE_STATEMENTS[:2]:
         connect(statement)
@@ -108,7 +124,7 @@ def test_listener_receives_each_notification_once_across_planned_swaps(shared_cl
 
 
 def test_library_that_the_operator_declares_stateless_does_not_pin(shared_cluster):
-    shared_cluster.create_tenant("declared", settings={"baton.stateless_libraries": "other,refint"})
+    shared_cluster.create_tenant("declared", settings={"baton.stateless_libraries": "seg,refint"})
     with shared_cluster.connect("declared", admin=True) as connection:
         connection.execute("LOAD 'refint'")
         crash_primary(shared_cluster, "declared")

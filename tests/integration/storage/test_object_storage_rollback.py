@@ -41,9 +41,10 @@ def has_logged_rollback(cluster):
     return any(ROLLBACK_MESSAGE in cluster.read_log(node["id"]) for node in cluster.list_nodes("pageserver"))
 
 
-def test_pageservers_restore_the_lost_layers(new_cluster):
+@pytest.mark.parametrize("options", [{}, {"pageserver.manifest_edit_layers": 2}], ids=["whole", "edits"])
+def test_pageservers_restore_the_lost_layers(new_cluster, options):
     cluster = new_cluster
-    start_with_items(cluster, TRIMMING_OPTIONS)
+    start_with_items(cluster, {**TRIMMING_OPTIONS, **options})
     old_digest = get_digest(cluster, TENANT)
     old_lsn = cluster.query("SELECT pg_current_wal_flush_lsn()::text", name=TENANT)[0][0]
     cluster.run("tenant", "flush", TENANT)
@@ -57,6 +58,23 @@ def test_pageservers_restore_the_lost_layers(new_cluster):
     assert get_digest(cluster, TENANT) == expected
     cluster.run("tenant", "branch", TENANT, "old", "--at", old_lsn)
     assert get_digest(cluster, "old") == old_digest
+
+
+def test_flush_repairs_a_copy_without_the_snapshots_of_its_manifests(new_cluster):
+    cluster = new_cluster
+    start_with_items(cluster, {**LARGE_LAYER_OPTIONS, "pageserver.manifest_edit_layers": 1}, "--shards", 2)
+    expected = get_digest(cluster, TENANT)
+    cluster.stop_node("blob-1")
+    snapshots = list_objects(cluster, f"{get_timeline(cluster, TENANT)}/shard-0-2/snapshot-")
+    assert snapshots
+    for path in snapshots.values():
+        path.unlink()
+    cluster.start_node("blob-1")
+
+    cluster.run("tenant", "flush", TENANT, timeout=60)
+
+    wipe_compute_and_pageservers(cluster, TENANT)
+    assert get_digest(cluster, TENANT) == expected
 
 
 @pytest.mark.parametrize("operation", ["drain", "split", "restore", "delete"])

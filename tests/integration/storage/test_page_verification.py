@@ -8,6 +8,7 @@ from concurrent.futures import ThreadPoolExecutor
 import psycopg
 import pytest
 
+from support.page_store import MINIMAL_PAGESERVER_OPTIONS
 from support.random_workload import create_schema, run_random_steps, summarize_items
 from support.storage import (
     MINIMAL_CACHE_SETTINGS,
@@ -24,14 +25,13 @@ CONNECTION_COUNT = 4
 STEP_COUNT = int(os.environ.get("BATON_STEP_COUNT", 40))
 
 
-@pytest.mark.parametrize("file_cache_size", ["0", "4MB"])
-def test_random_workload_on_every_index_type(shared_cluster, file_cache_size):
+def check_random_workload(cluster, file_cache_size, *tenant_arguments):
     name = f"random{file_cache_size.lower()}"
     settings = {**MINIMAL_CACHE_SETTINGS, "baton.file_cache_size": file_cache_size, "deadlock_timeout": "50ms"}
-    shared_cluster.create_tenant(name, "--replicas", 1, settings=settings)
+    cluster.create_tenant(name, "--replicas", 1, *tenant_arguments, settings=settings)
 
     def run_on_connection(action, *arguments, replica=False):
-        with shared_cluster.connect(name, admin=True, replica=replica, prepare_threshold=None) as connection:
+        with cluster.connect(name, admin=True, replica=replica, prepare_threshold=None) as connection:
             return action(connection, *arguments)
 
     run_on_connection(create_schema)
@@ -45,15 +45,25 @@ def test_random_workload_on_every_index_type(shared_cluster, file_cache_size):
                 run_on_connection(summarize_items, replica=True)
         for writer in writers:
             writer.result()
-    check_verified_pages(shared_cluster, name, min_page_count=10000)
+    check_verified_pages(cluster, name, min_page_count=10000)
     assert (run_on_connection(get_storage_statistics)["file_cache_hits"] > 0) == (file_cache_size != "0")
 
     expected = run_on_connection(summarize_items)
     assert run_on_connection(summarize_items, replica=True) == expected
     assert run_on_connection(get_storage_statistics, replica=True)["page_mismatches"] == 0
-    shared_cluster.swap(name)
+    cluster.swap(name)
     assert run_on_connection(summarize_items) == expected
-    run_amcheck(shared_cluster.get_url(name, admin=True))
+    run_amcheck(cluster.get_url(name, admin=True))
+
+
+@pytest.mark.parametrize("file_cache_size", ["0", "4MB"])
+def test_random_workload_on_every_index_type(shared_cluster, file_cache_size):
+    check_random_workload(shared_cluster, file_cache_size)
+
+
+def test_random_workload_on_shards_with_minimal_caches(new_cluster):
+    new_cluster.start(node_options=MINIMAL_PAGESERVER_OPTIONS)
+    check_random_workload(new_cluster, "0", "--shards=2")
 
 
 def test_verification_reports_change_without_wal(shared_cluster):

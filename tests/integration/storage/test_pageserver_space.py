@@ -1,5 +1,7 @@
 """Page servers' disk, memory and object storage stay bounded, and damage never becomes a wrong page."""
 
+import contextlib
+
 import psutil
 import psycopg
 import pytest
@@ -60,6 +62,32 @@ def test_data_ten_times_the_disk_cache(new_cluster):
     assert rows == [(0, True, 76_000), (1, False, 4_000)]
     for node_id in PAGESERVERS:
         wait_until(lambda: get_disk_bytes(list_cached_layers(cluster, node_id)) <= 8 * MIB, f"evictions on {node_id}")
+
+
+def test_empty_follower_caches_the_hot_pages_of_data_that_exceeds_its_cache(new_cluster):
+    cluster = new_cluster
+    options = {"pageserver.cache_size": "32MB", "pageserver.page_cache_size": "0", "pageserver.seal_interval": "2s"}
+    start_with_items(cluster, 80_000, node_options=options)
+    cluster.query("VACUUM ANALYZE item", name=TENANT)
+    cluster.run("tenant", "flush", TENANT)
+    follower_id = cluster.get_tenant(TENANT)["pageservers"][1]
+    for _ in range(5):
+        # These rows exceed shared_buffers, and are in the layers that a follower would download last.
+        hot_rows = cluster.query(
+            "SELECT substr(payload, 100, 16) FROM item WHERE id BETWEEN 9000 AND 15000", name=TENANT
+        )
+    cluster.kill_node(follower_id, wipe=True)
+    cluster.start_node(follower_id)
+    cluster.wait_until_up(follower_id)
+
+    def count_cached_rows():
+        content = b""
+        for path in list_cached_layers(cluster, follower_id):
+            with contextlib.suppress(FileNotFoundError):
+                content += path.read_bytes()
+        return sum(payload in content for (payload,) in hot_rows[::60])
+
+    wait_until(lambda: count_cached_rows() >= 90, "the hot rows on the follower's disk", interval=1)
 
 
 def test_disk_that_fills_during_downloads_is_relieved_by_evictions(new_cluster, tmp_path):

@@ -6,8 +6,9 @@ from concurrent.futures import ThreadPoolExecutor
 import psycopg
 import pytest
 
+from support.access_paths import ACCESS_PATHS, DISABLED_PLANS, KEYS, SCHEMA
 from support.computes import crash_primary
-from support.storage import get_storage_statistics, get_value
+from support.storage import evict_user_pages, get_storage_statistics, get_value
 
 READER_COUNT = 32
 
@@ -116,3 +117,76 @@ def test_dead_index_entries_stay_marked_after_a_checkpoint_and_a_crash(restart_w
 
     plan = get_value(connection, f"EXPLAIN (ANALYZE, BUFFERS, FORMAT JSON) {first_row}")[0]["Plan"]
     assert plan["Shared Hit Blocks"] + plan["Shared Read Blocks"] < 600
+
+
+@pytest.fixture(scope="module")
+def path_connection(shared_cluster):
+    settings = {"shared_buffers": "128MB", "baton.cold_read_blocks": 0, "baton.file_cache_size": 0, "autovacuum": "off"}
+    shared_cluster.create_tenant("paths", settings=settings)
+    with shared_cluster.connect("paths", admin=True) as connection:
+        for statement in ["CREATE EXTENSION pg_buffercache", *SCHEMA]:
+            connection.execute(statement)
+        yield connection
+
+
+@pytest.mark.parametrize("name", ACCESS_PATHS)
+def test_access_path_reads_its_pages_in_batches(path_connection, name):
+    ACCESS_PATHS[name].prepare_data(path_connection)
+    evict_user_pages(path_connection)
+    previous_counts = get_storage_statistics(path_connection)
+
+    ACCESS_PATHS[name].run_statement(path_connection)
+
+    counts = {key: count - previous_counts[key] for key, count in get_storage_statistics(path_connection).items()}
+    assert counts["pages_read"] > 500
+    assert counts["round_trips"] < counts["pages_read"] / 8
+    assert counts["pages_prefetched"] < 2 * counts["pages_read"]
+
+
+JOIN_ITEM = "LEFT JOIN item USING (id)"
+FAILING_ROWS = f"(SELECT id + 0 / (id - {KEYS[100]}) AS id FROM reference OFFSET 0)"
+# Each result would change if the join's or the insertion's input were computed ahead.
+ORDER_DEPENDENT_STATEMENTS = {
+    "limit": [f"SELECT sum(value) = {sum(KEYS[:100])} FROM (SELECT value FROM {FAILING_ROWS} {JOIN_ITEM} LIMIT 100)"],
+    "cursor": [
+        f"DECLARE joined CURSOR FOR SELECT value = {KEYS[99]} FROM {FAILING_ROWS} {JOIN_ITEM}",
+        "MOVE 99 joined",
+        "FETCH joined",
+    ],
+    "volatile_input": [
+        f"""SELECT bool_and(number = currval('counter') AND value = id)
+            FROM (SELECT id, nextval('counter') AS number FROM reference OFFSET 0) {JOIN_ITEM}"""
+    ],
+    "changed_setting": [
+        "SET test.previous = '0'",
+        f"""SELECT sum(previous::int) + {KEYS[-1]} = sum(set_config('test.previous', value::text, true)::int)
+            FROM (SELECT id, current_setting('test.previous') AS previous FROM reference OFFSET 0) {JOIN_ITEM}""",
+    ],
+    "rescan": [
+        f"""SELECT sum((SELECT sum(value) FROM reference {JOIN_ITEM} WHERE reference.id % 5 = part)) = {sum(KEYS)}
+            FROM generate_series(0, 4) part"""
+    ],
+    "returned_sequence_value": [
+        """WITH result AS (INSERT INTO inserted (id, value) SELECT -nextval('counter'), id FROM reference
+                           RETURNING id = -currval('counter') AS is_current)
+           SELECT bool_and(is_current) FROM result"""
+    ],
+    "trigger_reads_sequence": [
+        """CREATE FUNCTION store_number() RETURNS trigger LANGUAGE plpgsql
+           AS $$ BEGIN NEW.note = -currval('counter'); RETURN NEW; END $$""",
+        "CREATE TRIGGER store_number BEFORE INSERT ON inserted FOR EACH ROW EXECUTE FUNCTION store_number()",
+        "INSERT INTO inserted (id, value) SELECT -nextval('counter'), id FROM reference",
+        "SELECT bool_and(note = id::text) FROM inserted WHERE id < 0",
+    ],
+}
+
+
+@pytest.mark.parametrize("name", ORDER_DEPENDENT_STATEMENTS)
+def test_lookahead_keeps_the_order_of_evaluation_where_it_is_visible(path_connection, name):
+    evict_user_pages(path_connection)
+    *statements, check = ORDER_DEPENDENT_STATEMENTS[name]
+    with path_connection.transaction(force_rollback=True):
+        for statement in [f"RESET ALL; {DISABLED_PLANS}; CREATE SEQUENCE counter", *statements]:
+            path_connection.execute(statement)
+
+        assert get_value(path_connection, check) is True

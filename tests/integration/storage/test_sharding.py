@@ -12,6 +12,7 @@ from support.page_store import (
     get_digest,
     get_disk_bytes,
     get_timeline,
+    list_cached_layers,
     list_objects,
     update_items,
 )
@@ -99,3 +100,50 @@ def test_reads_are_correct_during_a_split_and_after_the_old_shards_are_deleted(c
     wipe_compute_and_pageservers(cluster, TENANT)
     assert get_digest(cluster, TENANT) == expected
     load.check_durability()
+
+
+def test_growing_tenant_splits_by_itself_and_its_expired_wal_is_deleted(new_cluster):
+    cluster = new_cluster
+    cluster.start(
+        node_options={
+            "controller.max_shard_size": "64MB",
+            "controller.load_window": "3s",
+            "pageserver.deletion_delay": "1s",
+            "pageserver.seal_interval": "100ms",
+        }
+    )
+    cluster.create_tenant(TENANT, "--retention=3s", settings=SMALL_CACHE_SETTINGS)
+    timeline = get_timeline(cluster, TENANT)
+
+    with WriteLoad(cluster.get_url(TENANT), client_count=1, pause=0.02) as load:
+        create_items(cluster, TENANT, 75_000)
+        wait_until(lambda: list_objects(cluster, f"{timeline}/shard-1-2/layer-"), "the split")
+    # The replaced shard retains this WAL until it is retired, after the last expiry of the new shards.
+    write_wal = "SELECT pg_logical_emit_message(true, '', payload) FROM item"
+    cluster.query(f"SELECT count(*) FROM ({write_wal} OFFSET 0)", name=TENANT, admin=True)
+    expected = get_digest(cluster, TENANT)
+
+    wait_until(lambda: not list_objects(cluster, f"{timeline}/shard-0-1/manifest"), "retirement", 120, interval=1)
+    wait_until(lambda: get_disk_bytes(list_objects(cluster, f"{timeline}/wal/").values()) < 33 * MIB, "the deletion")
+    assert not load.errors and not list_objects(cluster, f"{timeline}/shard-0-4/")
+    wipe_compute_and_pageservers(cluster, TENANT)
+    assert get_digest(cluster, TENANT) == expected
+    load.check_durability()
+
+
+def test_drain_ends_only_when_the_replacement_has_the_layers(new_cluster):
+    cluster = new_cluster
+    cluster.start("--pageservers", 3, node_options={"controller.balance": "false"})
+    cluster.create_tenant(TENANT)
+    create_items(cluster, TENANT, 20_000)
+    cluster.run("tenant", "flush", TENANT)
+    old_ids = cluster.get_tenant(TENANT)["pageservers"]
+    [new_id] = {node["id"] for node in cluster.list_nodes("pageserver")} - set(old_ids)
+    cluster.run("blob", "fault", "--latency-ms", "700")
+
+    with ThreadPoolExecutor() as executor:
+        drain = executor.submit(cluster.run, "node", "drain", old_ids[1])
+        wait_until(lambda: new_id in cluster.get_tenant(TENANT)["pageservers"], "the move")
+        assert get_disk_bytes(list_cached_layers(cluster, new_id)) > 20 * MIB
+        cluster.run("blob", "fault", "--clear")
+        drain.result()

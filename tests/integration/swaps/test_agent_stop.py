@@ -4,11 +4,13 @@ import os
 import signal
 import time
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack
 
 import pytest
 
 from support.processes import freeze_tree, resume_processes
 from support.storage import freeze_pageservers
+from support.waiting import wait_until
 
 STATE_QUERY = "SELECT count(*), nextval('item_id') FROM item"
 
@@ -85,3 +87,32 @@ def test_copy_of_unlogged_rows_is_not_throttled(new_cluster):
 
     cluster.start_node("agent-1")
     assert cluster.query("SELECT count(*) FROM item", name="depot") == [(60000,)]
+
+
+def test_stop_during_a_suspension_is_clean(new_cluster):
+    new_cluster.start("--agents", 1, node_options={"agent.hang_timeout": "60s", "keeper.silence_timeout": "60s"})
+    tenant_names = [f"idle{index}" for index in range(4)]
+    keeper_pids = [node["pid"] for node in new_cluster.list_nodes("keeper")]
+    with ExitStack() as sessions:
+        for name in tenant_names:
+            new_cluster.run("tenant", "create", name, "--suspend-after=1s")
+            session = sessions.enter_context(new_cluster.connect(name))
+            session.execute("CREATE UNLOGGED TABLE item AS SELECT repeat('x', 1000) FROM generate_series(1, 40000)")
+        (idle_lsn,) = session.execute("SELECT pg_current_wal_insert_lsn() - '0/0'").fetchone()
+
+    def has_copy_begun():
+        commit_lsn = new_cluster.get_tenant(tenant_names[-1])["commit_lsn"]
+        return int(commit_lsn.removeprefix("0/"), 16) > idle_lsn + 2**20
+
+    wait_until(has_copy_begun, "the copy of the unlogged table")
+    # The frozen keepers keep the suspensions from finishing their copies.
+    keepers = [process for pid in keeper_pids for process in freeze_tree(pid)]
+    with ThreadPoolExecutor(1) as executor:
+        result = executor.submit(new_cluster.stop_node, "agent-1")
+        time.sleep(1)
+        resume_processes(keepers)
+        result.result()
+    new_cluster.start_node("agent-1")
+
+    for name in tenant_names:
+        assert new_cluster.query("SELECT count(*) FROM item", name=name) == [(40000,)]

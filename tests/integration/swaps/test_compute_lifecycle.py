@@ -189,6 +189,26 @@ def test_dead_rows_of_short_terms_add_up_to_an_autovacuum(shared_cluster):
     assert cluster.query(statement, name="churn") == [(True, 700)]
 
 
+def test_autovacuum_visits_every_database_before_a_suspension(shared_cluster):
+    cluster = shared_cluster
+    cluster.create_tenant("customers", settings={"shared_buffers": "64MB"})
+    databases = [f"customer_{index}" for index in range(30)]
+
+    def query_database(database, statement):
+        return cluster.query(
+            statement, name="customers", admin=True, dbname=database, options="-c baton.tenant=customers"
+        )
+
+    query_database("template1", "CREATE TABLE item AS SELECT generate_series(1, 2000)")
+    for database in databases:
+        query_database("postgres", f"CREATE DATABASE {database}")
+    for database in databases:
+        query_database(database, "DELETE FROM item; SELECT pg_stat_force_next_flush()")
+    cluster.run("tenant", "set", "customers", "--suspend-after=1s")
+    wait_for_suspension(cluster, "customers")
+    assert {query_database(database, "SELECT pg_relation_size('item')")[0] for database in databases} == {(0,)}
+
+
 def test_wraparound_protection_runs_although_every_term_is_short(shared_cluster):
     cluster = shared_cluster
     cluster.create_tenant("aging", settings={"autovacuum_freeze_max_age": "100000", "shared_buffers": "32MB"})

@@ -4,12 +4,11 @@ import contextlib
 import socket
 import tempfile
 import time
-from pathlib import Path
 
 import pytest
 
 from faults.degradation import DEGRADATIONS, degrade_node
-from support.cluster import run_program
+from support.disks import preload_slow_disk_library
 from support.load import WriteLoad
 from support.namespaces import needs_namespaces, run_in_namespaces
 from support.waiting import wait_until
@@ -56,15 +55,12 @@ def test_primary_leaves_a_slow_network(cluster, degradation):
 
 
 def test_primary_leaves_a_slow_disk(request, monkeypatch, tmp_path):
-    library = tmp_path / "slow_disk.so"
-    run_program("cc", "-shared", "-fPIC", "-o", library, Path(__file__).with_name("slow_disk.c"))
-    monkeypatch.setenv("LD_PRELOAD", str(library))
-    monkeypatch.setenv("ASAN_OPTIONS", "verify_asan_link_order=0")
+    preload_slow_disk_library(monkeypatch, tmp_path)
     # Other tests keep the real disk busy, and a busy disk does not count as degraded.
     monkeypatch.setattr(tempfile, "tempdir", "/dev/shm")
     cluster = request.getfixturevalue("cluster")
     tenant = cluster.wait_for_primary()
-    (cluster.get_data_directory(tenant["primary"]["agent"]) / "slow-disk").touch()
+    (cluster.get_data_directory(tenant["primary"]["agent"]) / "slow-disk").write_text("66")
     check_primary_moves(cluster, tenant)
 
 

@@ -2,6 +2,7 @@
 
 import os
 import re
+import shutil
 import signal
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -11,7 +12,7 @@ import pytest
 
 from support.cluster import BUILD_DIRECTORY, run_program
 from support.computes import crash_primary
-from support.machines import Machine, can_create_mount_namespace
+from support.machines import Machine, can_create_mount_namespace, compile_older_c_locale
 from support.waiting import wait_until
 
 pytestmark = pytest.mark.skipif(not can_create_mount_namespace(), reason="a mount namespace needs root")
@@ -188,6 +189,106 @@ def test_icu_collations_and_libraries_are_recorded_before_the_commit(tenant):
         assert name in path.read_bytes(), creation
         tenant.query(removal)
         wait_until(lambda: name not in path.read_bytes(), f"the removal of {name}")
+
+
+def test_text_search_index_requires_its_character_classes(tenant, machines, tmp_path, request):
+    request.addfinalizer(lambda: machines[1].install_locale("C.utf8", Path("/usr/lib/locale/C.utf8")))
+    machines[1].install_locale("C.utf8", compile_older_c_locale(tmp_path))
+    word = r"U&'ab\A7C1cd'"
+    tenant.query(f"CREATE TABLE item AS SELECT {word} AS name; CREATE INDEX ON item (lower(name))")
+    check_index_through_upgrade(
+        tenant,
+        "CREATE INDEX ON item USING gin (to_tsvector('simple', name))",
+        f"SELECT count(*) FROM item WHERE to_tsvector('simple', name) @@ plainto_tsquery('simple', {word})",
+        'LC_CTYPE of locale "C.UTF-8" has version',
+    )
+
+
+def test_expression_index_requires_the_rules_of_its_time_zone(tenant, machines):
+    # Before tzdata 2024a, the offset of Asia/Almaty in 2025 was +06 instead of +05.
+    zone_directory = machines[1].share_directory / "timezone"
+    shutil.copy(zone_directory / "Etc/GMT-6", zone_directory / "Asia/Almaty")
+    timestamp = "timestamptz '2025-06-01 12:00+00'"
+    conversion = "AT TIME ZONE 'Asia/Almaty'"
+    tenant.query(f"CREATE TABLE sale AS SELECT {timestamp} AS sold_at")
+    tenant.query("CREATE INDEX ON sale ((sold_at AT TIME ZONE 'Asia/Tokyo'))")
+    check_index_through_upgrade(
+        tenant,
+        f"CREATE INDEX ON sale ((sold_at {conversion}))",
+        f"SELECT count(*) FROM sale WHERE sold_at {conversion} = {timestamp} {conversion}",
+        'definition of time zone "Asia/Almaty" has version',
+    )
+
+
+def check_index_through_upgrade(tenant, create_index, count_rows, expected_error):
+    """The machines' difference must matter only after `create_index`, and an upgrade must repair the index."""
+    for agent_id in ("agent-2", "agent-1"):
+        tenant.run("swap", "--agent", agent_id)
+    tenant.query(create_index)
+    tenant.wait_for_problem(f"agent-2 cannot run the tenant: {expected_error}")
+    tenant.assert_swap_is_declined("agent-2", expected_error)
+    assert tenant.query(count_rows) == [(1,)]
+    tenant.run("set", "baton.upgrade_agent=agent-2")
+    assert tenant.query(count_rows) == [(0,)]
+    tenant.query("REINDEX DATABASE")
+    tenant.run("set", "--reset", "baton.upgrade_agent")
+    tenant.assert_swap_is_declined("agent-1", expected_error)
+    assert tenant.query(count_rows) == [(1,)]
+
+
+def make_function_index(body, options="LANGUAGE sql"):
+    function = f"CREATE FUNCTION make_key(time_value timestamptz, name text) RETURNS text IMMUTABLE {options} {body}"
+    return f"{function}; CREATE INDEX ON item (make_key(sold_at, name))"
+
+
+CTYPE, TOKYO, ALL_ZONES = "C.UTF-8", "Asia/Tokyo", "*"
+DEFINITION_REQUIREMENTS = {
+    "CREATE INDEX ON item (lower(name), sold_at, (sold_at AT TIME ZONE 'UTC')) WHERE name ~ 'a'": [],
+    "CREATE INDEX ON item USING gist (name, sold_at)": [],
+    "ALTER TABLE item ADD CHECK (sold_at::date > '2000-01-01')": [],
+    "ALTER TABLE item ADD day date DEFAULT (now() AT TIME ZONE 'Asia/Tokyo')": [],
+    "ALTER TABLE item ADD day date GENERATED ALWAYS AS (sold_at AT TIME ZONE 'Asia/Tokyo') STORED": [TOKYO],
+    "ALTER TABLE item ADD CHECK (date_trunc('day', sold_at, 'Asia/Tokyo') = sold_at)": [TOKYO],
+    "CREATE TABLE part (LIKE item) PARTITION BY RANGE (date_add(sold_at, '1 day', 'Asia/Tokyo'))": [TOKYO],
+    "CREATE INDEX ON item (name) WHERE sold_at AT TIME ZONE name > '2000-01-01'": [ALL_ZONES],
+    "CREATE INDEX ON item USING gin (name gin_trgm_ops)": [CTYPE],
+    "ALTER TABLE item ADD words tsvector": [CTYPE],
+    "CREATE COLLATION plain (locale = 'C.UTF-8'); CREATE INDEX ON item (lower(name COLLATE plain))": [CTYPE],
+    make_function_index("RETURN lower(name)"): [],
+    make_function_index("RETURN (SELECT time_value AT TIME ZONE 'Asia/Tokyo')"): [TOKYO],
+    make_function_index("RETURN name::timestamptz"): [ALL_ZONES],
+    make_function_index("RETURN time_value::date", "LANGUAGE sql SET timezone = 'Asia/Tokyo'"): [TOKYO],
+    make_function_index("AS $$ SELECT time_value AT TIME ZONE 'UTC' $$"): [CTYPE],
+    make_function_index("AS $$ SELECT timezone(name, time_value) $$"): [CTYPE, ALL_ZONES],
+    make_function_index("AS $$ BEGIN RETURN Convert_Time($1); END $$", "LANGUAGE plpgsql"): [CTYPE, TOKYO],
+    make_function_index("AS $$ BEGIN EXECUTE name; END $$", "LANGUAGE plpgsql"): [CTYPE, ALL_ZONES],
+    make_function_index("RETURN name")
+    + """; COMMIT; CREATE OR REPLACE FUNCTION make_key(time_value timestamptz, name text) RETURNS text IMMUTABLE
+        RETURN convert_time(time_value)""": [
+        CTYPE,
+        TOKYO,
+    ],
+}
+
+
+def test_definitions_require_only_the_character_classes_and_zones_that_they_can_use(tenant):
+    def list_required_names():
+        content = path.read_bytes()
+        # 0x12 is the tag of Requirement.name.
+        return [name for name in (CTYPE, TOKYO, ALL_ZONES) if bytes([0x12, len(name)]) + name.encode() in content]
+
+    path = Path(tenant.get_status()["primary"]["data_dir"]) / "baton_replication_requirements"
+    tenant.query(
+        """CREATE EXTENSION pg_trgm; CREATE EXTENSION btree_gist;
+        CREATE FUNCTION convert_time(timestamptz) RETURNS text LANGUAGE sql
+            AS 'SELECT $1 at time zone ''Asia/Tokyo'''"""
+    )
+    for definition, expected_names in DEFINITION_REQUIREMENTS.items():
+        tenant.query("CREATE SCHEMA shop CREATE TABLE item (name text, sold_at timestamptz)")
+        tenant.query(f"SET search_path = shop, public; {definition}")
+        assert list_required_names() == expected_names, definition
+        tenant.query("DROP SCHEMA shop CASCADE")
+        wait_until(lambda: not list_required_names(), f"the removal of {expected_names}")
 
 
 def test_copied_database_and_branch_inherit_requirements(tenant, different_collations):

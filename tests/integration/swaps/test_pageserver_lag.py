@@ -1,6 +1,8 @@
 """Slow page servers delay the first write after a crash by seconds, however much was written before it."""
 
 import contextlib
+import os
+import signal
 import time
 from concurrent.futures import ThreadPoolExecutor
 
@@ -9,7 +11,9 @@ import pytest
 
 from support.monitoring import get_http_addresses, list_metric_values
 from support.page_store import get_timeline, list_objects
-from support.storage import freeze_pageservers, get_value, slow_down_pageservers
+from support.processes import kill_trees
+from support.shards import separate_shards
+from support.storage import freeze_pageservers, get_value, slow_down_pageservers, slow_down_processes
 from support.waiting import wait_until
 
 RECOVERY_LIMIT_SECONDS = 10
@@ -42,6 +46,34 @@ def test_bulk_load_stays_seconds_ahead_of_slow_page_servers(cluster):
             connection.execute("SET statement_timeout = '6s'")
             connection.execute(LOAD, [10**9])
         check_recovery_time(cluster)
+
+
+def test_swap_does_not_wait_for_the_backlog_of_other_tenants(new_cluster):
+    cluster = new_cluster
+    cluster.start(node_options={"controller.balance": "false", "pageserver.ingest_threads": 1})
+    names = ["main"] + [f"loader{index}" for index in range(7)]
+    for name in names[1:]:
+        cluster.create_tenant(name, settings={"shared_buffers": "128MB"})
+    addresses = get_http_addresses(cluster)
+
+    def try_read_ingested_bytes(node_id):
+        with contextlib.suppress(AssertionError):  # A slow page server can exceed the timeout of its /metrics handler.
+            return sum(list_metric_values([addresses[node_id]], "baton_pageserver_ingested_bytes_total"))
+
+    # Without uploads, pageserver-2 cannot skip any of its backlog.
+    cluster.run("blob", "fault", "--outage")
+    slow_pid, tenant = cluster.get_node("pageserver-2")["pid"], cluster.wait_for_primary()
+    os.kill(slow_pid, signal.SIGSTOP)
+    statement = "CREATE TABLE item AS SELECT generate_series(1, 250000)"
+    with ThreadPoolExecutor(len(names)) as executor:
+        list(executor.map(lambda name: cluster.query(statement, name=name), names))
+    backlog_bytes = wait_until(lambda: try_read_ingested_bytes("pageserver-1"), "the metrics of pageserver-1")
+    cluster.kill_node("pageserver-1")
+
+    with slow_down_processes([slow_pid]):
+        kill_trees([tenant["primary"]["pid"]])
+        cluster.wait_for_primary(above_term=tenant["term"], timeout=120)
+        assert wait_until(lambda: try_read_ingested_bytes("pageserver-2"), "the metrics") < 0.6 * backlog_bytes
 
 
 @pytest.mark.parametrize("slow_rank", [0, 1], ids=["owner", "follower"])
@@ -86,21 +118,24 @@ def test_sudden_stall_of_page_servers_leaves_a_bounded_backlog(cluster):
 
 def test_uploads_of_every_shard_stay_below_the_replay_limit_that_throttles_writers(new_cluster):
     cluster = new_cluster
-    cluster.start(node_options={"pageserver.seal_interval": "3600s"})
+    cluster.start("--pageservers", 4, node_options={"pageserver.seal_interval": "3600s", "controller.balance": "false"})
     cluster.create_tenant("wide", "--shards", "4")
     timeline = get_timeline(cluster, "wide")
-    with cluster.connect("wide", admin=True) as connection:
-        # No shard stores these 96 MiB, so only the WAL distance seals their memtables.
-        connection.execute(
-            "SELECT pg_logical_emit_message(true, 'p', repeat(md5('x'), 4096)) FROM generate_series(1, 768)"
-        )
-        min_uploaded_mib = get_position_mib(connection) - MAX_REPLAY_MIB
+    placement = separate_shards(cluster, "wide")
 
     def get_uploaded_mib(shard_index):
         keys = list_objects(cluster, f"{timeline}/shard-{shard_index}-4/layer-")
         return max((int(key.split("-")[-3], 16) for key in keys), default=0) / 2**20
 
-    wait_until(lambda: min(map(get_uploaded_mib, range(4))) > min_uploaded_mib, "the uploads of all shards")
+    with freeze_pageservers(cluster, [follower_id for _, follower_id in placement]):
+        with cluster.connect("wide", admin=True) as connection:
+            # No shard stores these 96 MiB, so only the followers' lag seals the owners' memtables.
+            connection.execute(
+                "SELECT pg_logical_emit_message(true, 'p', repeat(md5('x'), 4096)) FROM generate_series(1, 768)"
+            )
+            min_uploaded_mib = get_position_mib(connection) - MAX_REPLAY_MIB
+
+        wait_until(lambda: min(map(get_uploaded_mib, range(4))) > min_uploaded_mib, "the uploads of all shards")
 
 
 def test_lag_of_a_slow_page_server_stops_growing_during_an_object_storage_outage(cluster):

@@ -57,13 +57,15 @@ def test_abandoned_term_is_not_reported():
             add_partition(cluster, f"peers{index}", [keeper_id], peer_ids)
         with contextlib.closing(psycopg.connect(cluster.get_url("depot"), autocommit=True)) as connection:
             add_partition(cluster, "agents3", ["keeper-3"], agent_ids)
-            connection.execute("INSERT INTO item VALUES (1)")
+            connection.execute("INSERT INTO item SELECT generate_series(1, 100)")
             add_partition(cluster, "agents2", ["keeper-2"], agent_ids)
             lagging_lsn = read_flush_lsn(cluster, "keeper-2", "depot")
             connection.pgconn.send_query(b"INSERT INTO item SELECT generate_series(1, 100)")
             wait_until(lambda: read_flush_lsn(cluster, "keeper-1", "depot") > lagging_lsn, "a longer log on keeper-1")
             add_partition(cluster, "writer", [tenant["primary"]["agent"]], cluster.list_node_ids("keeper"))
             cluster.kill_nodes([tenant["primary"]["agent"]])
+        # Votes and heartbeats pass, but no agent can relay the WAL of 100 rows.
+        cluster.network.drop_packets("tails", [(agent_ids, ["keeper-2", "keeper-3"])], min_size_bytes=1400)
         reports = []
 
         def record_reports(duration_seconds):

@@ -5,6 +5,7 @@ import re
 from concurrent.futures import ThreadPoolExecutor
 
 from support.computes import crash_primary, limit_compute_stacks
+from support.control_plane import disconnect_from_etcd
 from support.holding_relay import HoldingRelay
 from support.pgbench_tables import execute_on
 from support.waiting import wait_until
@@ -44,8 +45,11 @@ def relay_etcd_for_second_agent(cluster):
         yield relay
 
 
+@contextlib.contextmanager
 def set_without_second_agent(cluster, setting):
-    """Also sets work_mem, which shows who has the change. The controller stops before it can inform agent-2."""
+    """Also sets work_mem, which shows who has the change. In the block, no keeper or controller can inform agent-2."""
+    keeper_ids = [node["id"] for node in cluster.list_nodes("keeper")]
+    old_catalog = (cluster.directory / "data/agent-2/catalog.cache").read_bytes()
     cluster.kill_node("agent-2")
     with ThreadPoolExecutor() as executor:
         executor.submit(cluster.run, "tenant", "set", "main", setting, "work_mem=7MB", check=False)
@@ -53,8 +57,15 @@ def set_without_second_agent(cluster, setting):
         query = f"SELECT current_setting('{name}'), current_setting('work_mem')"
         wait_until(lambda: cluster.query(query) == [(value, "7MB")], "the primary to apply the settings")
         cluster.kill_node("controller-1")
-    for node_id in ("controller-1", "agent-2"):
-        cluster.start_node(node_id)
+    with disconnect_from_etcd(cluster, ["keeper"]) as reconnect_keepers:
+        for keeper_id in keeper_ids:
+            cluster.kill_node(keeper_id)
+            (cluster.directory / "data" / keeper_id / "catalog.cache").write_bytes(old_catalog)
+        for node_id in [*keeper_ids, "agent-2"]:
+            cluster.start_node(node_id)
+        yield
+        reconnect_keepers()
+    cluster.start_node("controller-1")
 
 
 def fail_over_to_second_agent(cluster):
@@ -74,8 +85,7 @@ def test_agent_with_an_outdated_catalog_applies_no_wal_limit_until_etcd_answers(
         return execute_on(url, "SELECT wal_status FROM pg_replication_slots")[0][0]
 
     with relay_etcd_for_second_agent(cluster) as relay:
-        with relay.hold_all_bytes():
-            set_without_second_agent(cluster, "max_slot_wal_keep_size=1GB")
+        with relay.hold_all_bytes(), set_without_second_agent(cluster, "max_slot_wal_keep_size=1GB"):
             create_slot_with_change(url)
             fail_over_to_second_agent(cluster)
             assert cluster.query("SHOW work_mem") != [("7MB",)]
@@ -90,8 +100,7 @@ def test_agent_with_an_outdated_catalog_applies_no_wal_limit_until_etcd_answers(
 def test_agent_with_an_outdated_catalog_keeps_the_slots_until_etcd_answers(cluster):
     url = cluster.get_url(admin=True)
     with relay_etcd_for_second_agent(cluster) as relay:
-        with relay.hold_all_bytes():
-            set_without_second_agent(cluster, "wal_level=logical")
+        with relay.hold_all_bytes(), set_without_second_agent(cluster, "wal_level=logical"):
             create_slot_with_change(url)
             fail_over_to_second_agent(cluster)
             assert cluster.query("SHOW work_mem") != [("7MB",)]

@@ -1,11 +1,7 @@
 """Commands that wait until their change is in effect."""
 
-from concurrent.futures import ThreadPoolExecutor
-
 import psycopg
 import pytest
-
-from support.waiting import wait_until
 
 
 def test_creation_waits_for_the_replica_of_a_serializable_tenant(cluster):
@@ -16,7 +12,7 @@ def test_creation_waits_for_the_replica_of_a_serializable_tenant(cluster):
         assert replica.execute("SELECT 1").fetchall() == [(1,)]
 
 
-def test_only_a_rotation_needs_no_reply_of_an_idle_candidate(cluster):
+def test_candidate_that_was_down_during_a_change_keeps_it_without_etcd(cluster):
     primary_agent_id = cluster.wait_for_primary()["primary"]["agent"]
     (idle_agent_id,) = {"agent-1", "agent-2"} - {primary_agent_id}
     old_url = cluster.get_url()
@@ -26,10 +22,12 @@ def test_only_a_rotation_needs_no_reply_of_an_idle_candidate(cluster):
     with pytest.raises(psycopg.OperationalError, match="password authentication failed"):
         psycopg.connect(old_url)
 
-    with ThreadPoolExecutor() as pool:
-        command = pool.submit(cluster.run, "tenant", "set", "main", "work_mem=9MB")
-        wait_until(lambda: cluster.query("SHOW work_mem") == [("9MB",)], "work_mem=9MB on the primary")
-        with pytest.raises(TimeoutError):
-            command.result(timeout=2)
-        cluster.start_node(idle_agent_id)
-        command.result()
+    cluster.run("tenant", "set", "main", "work_mem=9MB", timeout=10)
+    url = cluster.get_url()
+    assert cluster.query("SHOW work_mem") == [("9MB",)]
+
+    for node_id in ("etcd-1", "controller-1", primary_agent_id):
+        cluster.kill_node(node_id)
+    cluster.start_node(idle_agent_id)
+    with psycopg.connect(url) as connection:
+        assert connection.execute("SHOW work_mem").fetchall() == [("9MB",)]

@@ -73,7 +73,7 @@ def run_cutover(cluster, source_url, **parameters):
 @pytest.mark.parametrize(
     "pattern, signal_number",
     [
-        ("FROM pg_extension", signal.SIGINT),
+        (r"array_agg\(extname\)", signal.SIGINT),
         ("CREATE PUBLICATION", signal.SIGHUP),
         ("CREATE_REPLICATION_SLOT", signal.SIGTERM),
         (COPY_PARCEL, signal.SIGINT),

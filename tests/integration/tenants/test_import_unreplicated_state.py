@@ -203,15 +203,13 @@ def test_import_refuses_a_role_that_cannot_read_existing_tokens(shared_cluster, 
     assert get_outcome(shared_cluster.get_url("depot"), "first") == "committed"
 
 
-def test_import_refuses_another_encoding_for_purged_tokens(shared_cluster, origin_url, run_on_depot):
+def test_import_keeps_purged_tokens_in_another_encoding(shared_cluster, origin_url, run_on_depot):
     execute_on(origin_url, "CREATE DATABASE latin TEMPLATE template0 ENCODING LATIN1 LOCALE_PROVIDER libc LOCALE 'C'")
     latin_url = origin_url + "?dbname=latin&options=-c%20baton.tenant%3Dorigin"
     execute_on(latin_url, "CREATE EXTENSION baton; CREATE TABLE scan (token text)")
     insert_tagged_row(latin_url, "é")
     execute_on(latin_url, "SELECT baton.purge_tokens('0')")
-    result = run_on_depot("import", latin_url, "--ignore-locale", check=False)
-    assert result.returncode == 1 and "need the encoding LATIN1" in result.stderr
+    run_on_depot("import", latin_url, "--ignore-locale")
 
-    run_on_depot("import", latin_url)
     with pytest.raises(psycopg.errors.ObjectNotInPrerequisiteState, match="has been purged"):
         get_outcome(shared_cluster.get_url("depot"), "é")

@@ -1,11 +1,15 @@
 """Passwords that SQL has changed, across a restore or an undeletion."""
 
 import re
+import shutil
+from concurrent.futures import ThreadPoolExecutor
 
 import psycopg
 import pytest
 
 from support.items import create_item_tenant, insert_item, list_items, run_sql
+from support.processes import kill_trees
+from support.restored_machines import start_nodes
 from support.rpc import call_node
 from support.verifiers import make_long_verifier
 from support.waiting import wait_until
@@ -169,4 +173,36 @@ def test_restore_of_an_undeleted_tenant_that_never_ran_keeps_its_password(shared
     shared_cluster.run("tenant", "restore", "unstarted", "--at", time)
 
     assert list_items(new_url) == [1]
+    check_is_refused(old_url)
+
+
+@pytest.mark.parametrize("are_disks_lost", [False, True])
+def test_restore_without_a_keeper_quorum_keeps_a_password_that_no_page_server_has(new_cluster, are_disks_lost):
+    cluster = new_cluster
+    old_url = cluster.start("--keepers=5", node_options={"controller.balance": "false", "keeper.upload_age": "1h"})
+    run_sql(old_url, "CREATE TABLE item AS SELECT 1 AS id")
+    lsn = run_sql(old_url, "SELECT pg_current_wal_lsn()::text")
+    old_url = change_password(old_url, "first")
+    cluster.run("tenant", "flush", "main")
+    tenant = cluster.get_tenant()
+    with psycopg.connect(old_url) as connection:
+        connection.execute("ALTER ROLE CURRENT_USER PASSWORD 'second'")
+        for server_id in tenant["pageservers"]:
+            cluster.kill_node(server_id)
+    # Only the two other keepers have a quorum for the new log if all three of the old one are down.
+    failed_ids = tenant["keepers"][: 2 if are_disks_lost else 3]
+    kill_trees([cluster.get_node(keeper_id)["pid"] for keeper_id in failed_ids])
+    if are_disks_lost:
+        for keeper_id in failed_ids:
+            shutil.rmtree(cluster.directory / "data" / keeper_id)
+        start_nodes(cluster, failed_ids)
+    start_nodes(cluster, tenant["pageservers"])
+
+    with ThreadPoolExecutor(1) as pool:
+        restore = pool.submit(cluster.run, "tenant", "restore", "main", "--at", lsn)
+        if not are_disks_lost:
+            wait_until(lambda: restore.done() or "cannot delete the data" in cluster.read_log("controller-1"), "a wait")
+            start_nodes(cluster, failed_ids)
+        restore.result()
+    assert list_items(old_url.replace(":first@", ":second@")) == [1]
     check_is_refused(old_url)

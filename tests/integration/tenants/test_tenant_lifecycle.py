@@ -16,6 +16,8 @@ def list_tenants(cluster):
 
 def wait_until_only_active_tenants_remain(cluster):
     def has_no_leftovers():
+        if list_etcd_keys(cluster, "/baton/operations/running/"):
+            return False
         tenants = list_tenants(cluster)
         return (
             len(list_etcd_keys(cluster, "/baton/v1/catalog/tenants/")) == len(tenants)
@@ -33,13 +35,14 @@ def crasher(new_cluster):
     return crasher
 
 
-def test_creation_interrupted_by_controller_crash_leaves_nothing(new_cluster, crasher):
+def test_creation_interrupted_by_controller_crash_is_resumed_and_leaks_nothing(new_cluster, crasher):
     crasher.arm()
     assert new_cluster.run("tenant", "create", "depot", check=False).returncode == 1
     assert crasher.has_crashed.wait(10)
     crasher.restart_controller()
 
-    new_cluster.create_tenant("depot")
+    wait_until(lambda: "depot" in list_tenants(new_cluster), "the resumed creation")
+    new_cluster.create_tenant("depot", "--if-not-exists")
 
     assert new_cluster.query("SELECT current_database()", name="depot") == [("depot",)]
     wait_until_only_active_tenants_remain(new_cluster)
@@ -49,7 +52,7 @@ def test_deletion_resumes_after_crash_at_each_step(new_cluster, crasher):
     for write_count in range(1, 5):
         new_cluster.create_tenant("depot")
         new_cluster.run("tenant", "flush", "depot")
-        crasher.arm(write_count)
+        crasher.arm(write_count, counts_operations=True)
         new_cluster.run("tenant", "delete", "depot", "--purge", check=False)
         assert crasher.has_crashed.wait(10)
         crasher.restart_controller()

@@ -103,3 +103,48 @@ def test_default_buffers_are_the_same_on_every_agent(new_cluster):
         new_cluster.run("tenant", "swap", "main", "--agent", agent_id)
         with new_cluster.connect() as connection:
             assert connection.execute("SHOW shared_buffers").fetchone() == ("512MB",)
+
+
+def test_pooled_backends_are_recycled_before_their_caches_reach_the_memory_limit(cluster):
+    cluster.create_tenant("depot", "--memory=512MB")
+    # Each compiled function keeps several copies of its 1 MB of source in the backend.
+    definition = "CREATE FUNCTION item_%s() RETURNS int LANGUAGE plpgsql AS 'BEGIN RETURN length(''%s''); END'"
+    with cluster.connect("depot") as connection:
+        connection.execute("SET check_function_bodies = off")
+        for index in range(150):
+            connection.execute(f"DO $$ BEGIN EXECUTE format($f${definition}$f$, {index}, repeat('x', 1000000)); END $$")
+        for _ in range(2):
+            for index in range(150):
+                assert connection.execute(f"SELECT item_{index}()").fetchall() == [(1000000,)]
+        connection.execute("SELECT pg_sleep(1.5)")  # The agent checks twice a second.
+        assert "memory_limit" not in cluster.run("tenant", "events", "depot").stdout
+
+        with pytest.raises(psycopg.OperationalError):
+            connection.execute("DO $$ DECLARE buffer text := repeat('x', 300000000); BEGIN PERFORM pg_sleep(9); END $$")
+    wait_until(lambda: "memory_limit" in cluster.run("tenant", "events", "depot").stdout, "the event")
+
+
+def test_agent_that_is_short_of_memory_moves_its_primaries(new_cluster):
+    def list_local_tenants():
+        tenants = map(cluster.wait_for_primary, ("main", "depot"))
+        return [tenant["name"] for tenant in tenants if tenant["primary"]["agent"] == "agent-1"]
+
+    cluster = new_cluster
+    cluster.start(node_options={"agent-1.min_free_memory": "100000GB"})
+    cluster.create_tenant("depot")
+    cluster.stop_node("agent-2")
+    wait_until(lambda: len(list_local_tenants()) == 2, "both primaries on agent-1")
+    cluster.start_node("agent-2")
+    wait_until(lambda: len(list_local_tenants()) == 1, "the move of one primary")
+
+    (name,) = list_local_tenants()
+    cluster.wait_for_primary(name, above_term=cluster.kill_primary(name))
+    assert list_local_tenants() == []
+    assert "agent-1 is short of memory" in cluster.run("tenant", "events", name).stdout
+
+
+def test_fourth_crash_within_a_minute_moves_the_primary(cluster):
+    agent_ids = [cluster.wait_for_primary()["primary"]["agent"]]
+    for _ in range(4):
+        agent_ids.append(cluster.wait_for_primary(above_term=cluster.kill_primary())["primary"]["agent"])
+    assert agent_ids[:4] == agent_ids[:1] * 4 and agent_ids[4] != agent_ids[0]

@@ -154,6 +154,21 @@ def test_drain_waits_until_a_page_server_has_uploaded_a_sealed_timeline(cluster)
     wait_for_state(cluster, "archived")
 
 
+def test_node_that_goes_down_during_its_drain_is_still_awaited(cluster):
+    cluster.run("tenant", "delete", "main", "--purge")
+    insert_item(create_item_tenant(cluster, TENANT), 1)
+    cluster.run("blob", "fault", "--outage")
+    cluster.run("tenant", "delete", TENANT)
+    call_node(cluster, "controller-1", "DrainNodeRequest", 'node_id: "pageserver-1"', "DrainProgress")
+    cluster.kill_node("pageserver-1")
+    wait_until(lambda: "pageserver-1 is unreachable" in cluster.read_log("controller-1"), "a failed probe")
+
+    cluster.run("blob", "fault", "--clear")
+    wait_for_state(cluster, "sealed", ["pageserver-1"])
+    cluster.run("node", "drain", "pageserver-1")
+    wait_for_state(cluster, "archived")
+
+
 @pytest.mark.parametrize("flushes_live_tenant", [True, False])
 def test_cached_layers_of_an_archived_timeline_repair_an_emptied_bucket(cluster, flushes_live_tenant):
     url = create_item_tenant(cluster, TENANT)

@@ -1,0 +1,1 @@
+baton_add_library(backup DEPENDS baton_catalog baton_log_client baton_object_store)

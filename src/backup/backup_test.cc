@@ -1,0 +1,196 @@
+#include <gtest/gtest.h>
+#include <rapidcheck/gtest.h>
+
+#include "backup/garbage.h"
+#include "backup/object_copy.h"
+#include "backup/verification.h"
+#include "backup/wal_batch.h"
+#include "common/file.h"
+#include "common/testing.h"
+#include "log_client/wal_archive.h"
+#include "object_store/memory_store.h"
+
+namespace baton::backup {
+namespace {
+
+using log_client::WalArchive;
+using object_store::MemoryStore;
+
+constexpr TimelineId kTimeline(7);
+
+/// Each byte depends on its position.
+std::string make_wal(uint64_t start_lsn, uint64_t end_lsn) {
+  std::string wal;
+  for (uint64_t lsn = start_lsn; lsn < end_lsn; ++lsn) wal += static_cast<char>(lsn);
+  return wal;
+}
+
+Status upload_batch(const Bucket& bucket, uint64_t start_lsn, uint64_t end_lsn) {
+  proto::StreamPosition end;
+  end.set_timeline(kTimeline.value);
+  end.set_lsn(end_lsn);
+  end.set_time_us(static_cast<int64_t>(end_lsn));
+  WalBatch batch;
+  batch.add_chunk(end, make_wal(start_lsn, end_lsn));
+  return batch.upload(bucket);
+}
+
+Records make_records(uint64_t timeline = kTimeline.value) {
+  proto::TenantRecord record;
+  record.set_name("depot");
+  record.set_id(1);
+  record.set_timeline(timeline);
+  record.set_owner_password("owner-password");
+  return {{timeline, record}};
+}
+
+Status accept_layer(const proto::LayerInfo& /*info*/, std::string_view /*content*/) { return OkStatus(); }
+
+RC_GTEST_PROP(BackupTest, TailIsTheLongestGaplessPrefixOfOverlappingChunks, ()) {
+  const Bucket bucket(std::make_shared<MemoryStore>());
+  std::vector<bool> is_stored(64);
+  for (int count = *rc::gen::inRange(0, 20); count > 0; --count) {
+    const auto start_lsn = *rc::gen::inRange<uint64_t>(0, 40);
+    const auto end_lsn = start_lsn + *rc::gen::inRange<uint64_t>(0, 12);
+    RC_ASSERT(upload_batch(bucket, start_lsn, end_lsn).ok());
+    for (uint64_t lsn = start_lsn; lsn < end_lsn; ++lsn) is_stored[lsn] = true;
+  }
+  proto::TimelineCopy copy;
+  copy.set_end_lsn(5);
+  uint64_t expected_lsn = 5;
+  while (is_stored[expected_lsn]) ++expected_lsn;
+  WalTail tail =
+      read_wal_tails(bucket, update_index({}, make_records(), {{kTimeline.value, copy}}, "", false))
+          ->at(kTimeline.value);
+  RC_ASSERT(tail.end.lsn() == expected_lsn);
+  RC_ASSERT(tail.end.time_us() <= static_cast<int64_t>(expected_lsn));
+  RC_ASSERT(tail.parts[Lsn(5)] == make_wal(5, expected_lsn));
+}
+
+RC_GTEST_PROP(BackupTest, CopiedWalHasEveryByteOfOverlappingObjects, ()) {
+  ThreadPool pool(1);
+  ObjectCopier copier{std::make_shared<MemoryStore>(), std::make_shared<MemoryStore>(), pool, accept_layer};
+  const WalArchive source(copier.source, kTimeline);
+  const WalArchive target(copier.target, kTimeline);
+  for (int count = *rc::gen::inRange(0, 12); count > 0; --count) {
+    const auto start_lsn = *rc::gen::inRange<uint64_t>(0, 40);
+    const auto end_lsn = start_lsn + *rc::gen::inRange<uint64_t>(1, 12);
+    RC_ASSERT((*rc::gen::arbitrary<bool>() ? source : target)
+                  .upload(Lsn(start_lsn), make_wal(start_lsn, end_lsn))
+                  .ok());
+  }
+  RC_ASSERT(copier.copy_wal(kTimeline, Lsn()).value_or(false));
+  for (uint64_t lsn = 0; lsn < 52; ++lsn) {
+    const std::string wal = target.read_from(Lsn(lsn)).value_or("");
+    RC_ASSERT(!wal.empty() || !source.read_from(Lsn(lsn)).ok());
+    RC_ASSERT(wal == make_wal(lsn, lsn + wal.size()));
+  }
+  copier.copied_bytes = 0;
+  RC_ASSERT(copier.copy_wal(kTimeline, Lsn()).value_or(false));
+  RC_ASSERT(copier.copied_bytes.load() == 0U);
+}
+
+/// A timeline whose only layer each compaction replaces, and runs whose deletions can be delayed arbitrarily.
+struct Model {
+  void compact_source() {
+    RC_ASSERT(source->remove({layer_key}).ok());
+    layer_key = fmt::format("{}/shard-0-1/layer-{:04}", kTimeline, ++lsn);
+    RC_ASSERT(source->put(layer_key, "").ok());
+  }
+
+  void copy_timeline() {
+    proto::Manifest manifest;
+    manifest.add_runs()->set_end_lsn(lsn);
+    manifest.mutable_runs(0)->add_layers()->set_object_key(layer_key);
+    ObjectCopier copier{source, bucket.objects, pool, accept_layer};
+    RC_ASSERT(copier.copy_objects(*list_manifest_objects(*source, manifest)).ok());
+    proto::TimelineCopy& copy = copies[kTimeline.value] = {};
+    copy.set_end_lsn(lsn);
+    copy.add_manifest_keys(fmt::format("{}{}", kManifestPrefix, ++id));
+    RC_ASSERT(bucket.root->put(copy.manifest_keys(0), encode_stored_message(manifest)).ok());
+  }
+
+  void commit_index() {
+    RC_ASSERT(writer.write_index(update_index(writer.get_index(), make_records(), copies, "", false)).ok());
+  }
+
+  void begin_run() {
+    IndexWriter earlier_writer = std::exchange(writer, *IndexWriter::open(bucket, 1, {}));
+    RC_ASSERT(absl::IsAborted(earlier_writer.write_index({})));
+    copies.clear();
+  }
+
+  void plan_deletion() {
+    const GarbageCandidates candidates = *list_garbage_candidates(bucket, source.get());
+    commit_index();
+    deletions.emplace_back(candidates, writer.get_index());
+  }
+
+  void run_deletion() {
+    if (deletions.empty()) return;
+    const auto& [candidates, index] = deletions[*rc::gen::inRange<size_t>(0, deletions.size())];
+    const Status status = delete_garbage(bucket, candidates, index, {kTimeline.value});
+    // A later deletion may have removed the manifests of `index`.
+    RC_ASSERT(status.ok() || absl::IsNotFound(status));
+  }
+
+  void pin_index() { RC_ASSERT(pin_entries(bucket, 1, pinned = writer.get_index()).ok()); }
+
+  void check_entries(const proto::BackupIndex& index) const {
+    for (const proto::BackupEntry& entry : index.entries()) {
+      proto::Manifest manifest;
+      RC_ASSERT(read_message(*bucket.root, entry.copy().manifest_keys(0), manifest).ok());
+      RC_ASSERT(bucket.objects->get(manifest.runs(0).layers(0).object_key()).ok());
+    }
+  }
+
+  StorePtr source = std::make_shared<MemoryStore>();
+  Bucket bucket{std::make_shared<MemoryStore>()};
+  ThreadPool pool{1};
+  IndexWriter writer = *IndexWriter::open(bucket, 1, {});
+  Copies copies;
+  std::vector<std::pair<GarbageCandidates, proto::BackupIndex>> deletions;
+  proto::BackupIndex pinned;
+  std::string layer_key;
+  uint64_t lsn = 0;
+  uint64_t id = 0;
+};
+
+RC_GTEST_PROP(BackupTest, DelayedDeletionsKeepExactlyWhatTheIndexAndPinsNeed, ()) {
+  constexpr std::array kSteps = {&Model::compact_source, &Model::copy_timeline, &Model::commit_index,
+                                 &Model::begin_run,      &Model::plan_deletion, &Model::run_deletion,
+                                 &Model::pin_index};
+  Model model;
+  model.compact_source();
+  for (int count = 0; count < 40; ++count) {
+    (model.*kSteps[*rc::gen::resize(100, rc::gen::inRange<size_t>(0, kSteps.size()))])();
+    model.check_entries(*read_index(model.bucket));
+    model.check_entries(model.pinned);
+  }
+  model.copy_timeline();
+  model.deletions.clear();
+  model.plan_deletion();
+  model.pin_index();
+  model.run_deletion();
+  RC_ASSERT(model.bucket.objects->list("")->size() == 1U);
+  RC_ASSERT(verify_backup(model.bucket, {}, "", accept_layer)->entries(0).error().empty());
+}
+
+TEST(BackupTest, TenantKeepsItsEntryUntilItsNewTimelineHasACopy) {
+  Records records = make_records();
+  const proto::BackupIndex index = update_index({}, records, {{kTimeline.value, {}}}, "passphrase", false);
+  EXPECT_EQ(index.SerializeAsString().find("owner-password"), std::string::npos);
+  records.at(kTimeline.value).mutable_history_end()->set_lsn(9);
+  records.merge(make_records(8));
+  records.at(8).add_former_timelines(kTimeline.value);
+  EXPECT_EQ(update_index(index, records, {{kTimeline.value, {}}}, "passphrase", false).SerializeAsString(),
+            index.SerializeAsString());
+  const proto::BackupIndex later =
+      update_index(index, records, {{kTimeline.value, {}}, {8, {}}}, "passphrase", false);
+  ASSERT_EQ(later.entries_size(), 2);
+  EXPECT_TRUE(later.entries(0).record().has_history_end());
+  EXPECT_EQ(decrypt_record(later.entries(1), "passphrase")->owner_password(), "owner-password");
+}
+
+}  // namespace
+}  // namespace baton::backup

@@ -1,0 +1,249 @@
+#include "backup/index.h"
+
+#include <algorithm>
+
+#include "catalog/timeline_records.h"
+#include "common/compression.h"
+#include "common/crypto.h"
+#include "common/file.h"
+#include "object_store/checked_store.h"
+
+namespace baton::backup {
+namespace {
+
+using catalog::get_tenant_id;
+using proto::TenantRecord;
+
+constexpr size_t kMaxIndexBytes = kGiB;
+
+std::string encode_index(const proto::BackupIndex& index) {
+  return compress_bytes(encode_stored_message(index));
+}
+
+StatusOr<proto::BackupIndex> decode_index(std::string_view content) {
+  std::string message;
+  proto::BackupIndex index;
+  Status status = decompress_bytes(content, kMaxIndexBytes, message);
+  if (status.ok()) status = decode_stored_message(message, index);
+  RETURN_IF_ERROR(add_context(status, "cannot read the backup's index"));
+  return index;
+}
+
+/// No request of another cluster may go to this cluster's nodes.
+void remove_placement(TenantRecord& record, int shard_count) {
+  record.clear_keepers();
+  record.clear_keeper_change();
+  record.clear_agents();
+  record.clear_controller_id();
+  record.clear_replaced_pageservers();
+  for (std::string& agent_id : *record.mutable_replica_agents()) agent_id.clear();
+  record.clear_shards();
+  while (record.shards_size() < shard_count) record.add_shards();
+  record.clear_pending_shard_count();
+  record.clear_obsolete_shard_counts();
+  record.clear_abandoned_record();
+  record.clear_pending_successor();
+}
+
+/// Equal passwords keep `previous_ciphertext`, so that an unchanged tenant gives an equal entry.
+proto::BackupEntry make_entry(TenantRecord record, const proto::TimelineCopy& copy,
+                              const std::string& passphrase, const std::string& previous_ciphertext) {
+  TenantRecord passwords;
+  passwords.mutable_owner_password()->swap(*record.mutable_owner_password());
+  passwords.mutable_admin_password()->swap(*record.mutable_admin_password());
+  const std::string plaintext = passwords.SerializeAsString();
+  remove_placement(record, copy.manifest_keys_size());
+  proto::BackupEntry entry;
+  entry.set_encrypted_passwords(decrypt_bytes(passphrase, previous_ciphertext) == plaintext
+                                    ? previous_ciphertext
+                                    : encrypt_bytes(passphrase, plaintext));
+  *entry.mutable_record() = std::move(record);
+  *entry.mutable_copy() = copy;
+  return entry;
+}
+
+}  // namespace
+
+Records list_histories(const proto::CatalogSnapshot& catalog) {
+  Records records;
+  // A deletion is newer than a record of the same timeline that has yet to leave the catalog.
+  std::set<uint64_t> visited_timelines;
+  const auto add_record = [&](const TenantRecord& record, bool is_active) {
+    if (visited_timelines.insert(record.timeline()).second && (is_active || record.has_history_end()))
+      records[record.timeline()] = record;
+  };
+  for (const proto::Deletion& deletion : catalog.deletions()) add_record(deletion.tenant(), false);
+  for (const TenantRecord& tenant : catalog.tenants()) {
+    add_record(tenant, tenant.state() == TenantRecord::ACTIVE);
+    if (tenant.has_abandoned_record()) add_record(tenant.abandoned_record(), false);
+  }
+  return records;
+}
+
+std::set<uint64_t> list_known_timelines(const Records& records) {
+  std::set<uint64_t> timelines;
+  for (const auto& [timeline, record] : records) {
+    timelines.insert(timeline);
+    timelines.insert(record.former_timelines().begin(), record.former_timelines().end());
+  }
+  return timelines;
+}
+
+Status select_tenants(const std::vector<std::string>& names, Records& records) {
+  if (names.empty()) return OkStatus();
+  std::set<std::string> missing_names(names.begin(), names.end());
+  std::set<TenantId> ids;
+  for (const auto& [timeline, record] : records) {
+    if (std::ranges::count(names, record.name()) > 0) ids.insert(get_tenant_id(record));
+    missing_names.erase(record.name());
+  }
+  if (!missing_names.empty())
+    return make_error(StatusCode::kNotFound, "tenant {:?} does not exist", *missing_names.begin());
+  std::erase_if(records, [&](const auto& entry) { return !ids.contains(get_tenant_id(entry.second)); });
+  return OkStatus();
+}
+
+proto::BackupIndex update_index(const proto::BackupIndex& previous, const Records& records,
+                                const Copies& copies, const std::string& passphrase,
+                                bool keeps_other_tenants) {
+  std::map<TenantId, const TenantRecord*> latest_records;
+  for (const auto& [timeline, record] : records) {
+    const TenantRecord*& latest = latest_records[get_tenant_id(record)];
+    if (latest == nullptr || record.former_timelines_size() > latest->former_timelines_size())
+      latest = &record;
+  }
+  const auto keeps_entries = [&](const TenantRecord& record) {
+    const auto latest = latest_records.find(get_tenant_id(record));
+    return latest == latest_records.end() ? keeps_other_tenants
+                                          : !copies.contains(latest->second->timeline());
+  };
+  std::map<uint64_t, proto::BackupEntry> entries;
+  std::map<uint64_t, std::string> ciphertexts;
+  for (const proto::BackupEntry& entry : previous.entries()) {
+    ciphertexts[entry.record().timeline()] = entry.encrypted_passwords();
+    if (keeps_entries(entry.record())) entries[entry.record().timeline()] = entry;
+  }
+  for (const auto& [timeline, record] : records) {
+    if (!keeps_entries(record) && copies.contains(timeline))
+      entries[timeline] = make_entry(record, copies.at(timeline), passphrase, ciphertexts[timeline]);
+  }
+  proto::BackupIndex index = previous;
+  index.clear_entries();
+  for (auto& [timeline, entry] : entries) *index.add_entries() = std::move(entry);
+  return index;
+}
+
+StatusOr<TenantRecord> decrypt_record(const proto::BackupEntry& entry, const std::string& passphrase) {
+  TenantRecord record = entry.record();
+  const std::optional<std::string> plaintext = decrypt_bytes(passphrase, entry.encrypted_passwords());
+  if (plaintext && record.MergeFromString(*plaintext)) return record;
+  return make_error(
+      StatusCode::kPermissionDenied,
+      "cannot decrypt the passwords of tenant {:?}: set passphrase to that of the backup, which "
+      "defaults to the secret_key that wrote it, or pass --new-passwords",
+      record.name());
+}
+
+proto::BackupReport::Entry describe_copy(const TenantRecord& record, const proto::TimelineCopy& copy,
+                                         const Status& error) {
+  proto::BackupReport::Entry entry;
+  entry.set_name(record.name());
+  entry.set_timeline(record.timeline());
+  const char* end_state = record.state() == TenantRecord::DELETING ? "deleted" : "replaced";
+  entry.set_state(record.has_history_end() ? end_state : "active");
+  entry.set_end_lsn(copy.end_lsn());
+  entry.set_time_us(copy.time_us());
+  entry.set_is_final(copy.is_final());
+  entry.set_error(std::string(error.message()));
+  return entry;
+}
+
+StatusOr<proto::BackupIndex> read_index(const Bucket& bucket, const std::string& key) {
+  const StatusOr<object_store::Object> object = bucket.root->get(key);
+  if (absl::IsNotFound(object.status())) return add_context(object.status(), "the bucket has no backup");
+  RETURN_IF_ERROR(object.status());
+  return decode_index(object->content);
+}
+
+StatusOr<proto::BackupIndex> read_selected_entries(const Bucket& bucket,
+                                                   const std::vector<std::string>& names) {
+  ASSIGN_OR_RETURN(const proto::BackupIndex index, read_index(bucket));
+  Records records;
+  for (const proto::BackupEntry& entry : index.entries()) records[entry.record().timeline()] = entry.record();
+  RETURN_IF_ERROR(add_context(select_tenants(names, records), "in the backup"));
+  proto::BackupIndex selection;
+  for (const proto::BackupEntry& entry : index.entries()) {
+    if (records.erase(entry.record().timeline()) > 0) *selection.add_entries() = entry;
+  }
+  return selection;
+}
+
+std::string get_pin_key(uint64_t job_id) { return fmt::format("{}{:016x}", kPinPrefix, job_id); }
+
+Status pin_entries(const Bucket& bucket, uint64_t job_id, const proto::BackupIndex& entries) {
+  RETURN_IF_ERROR(bucket.root->put(get_pin_key(job_id), encode_index(entries)));
+  ASSIGN_OR_RETURN(const proto::BackupIndex index, read_index(bucket));
+  Copies copies;
+  for (const proto::BackupEntry& entry : index.entries()) copies[entry.record().timeline()] = entry.copy();
+  for (const proto::BackupEntry& entry : entries.entries()) {
+    const proto::TimelineCopy& copy = copies[entry.record().timeline()];
+    if (!std::ranges::equal(copy.manifest_keys(), entry.copy().manifest_keys()) ||
+        copy.wal_start_lsn() != entry.copy().wal_start_lsn() || copy.end_lsn() != entry.copy().end_lsn())
+      return make_error(StatusCode::kAborted, "the first site has just changed the copy of tenant {:?}",
+                        entry.record().name());
+  }
+  return OkStatus();
+}
+
+StatusOr<IndexWriter> IndexWriter::open(const Bucket& bucket, uint64_t catalog_id, const Records& records) {
+  IndexWriter writer;
+  const uint64_t run_id = generate_random_id();
+  // The collection of garbage removes the check objects, since no index lists them.
+  writer.store_ = std::make_shared<object_store::CheckedStore>(
+      bucket.root, fmt::format("{}check-{:016x}", kManifestPrefix, run_id));
+  const StatusOr<object_store::Object> object = bucket.root->get(kIndexKey);
+  if (!absl::IsNotFound(object.status())) {
+    RETURN_IF_ERROR(object.status());
+    ASSIGN_OR_RETURN(writer.index_, decode_index(object->content));
+    writer.etag_ = object->etag;
+  }
+  const std::set<uint64_t> known_timelines = list_known_timelines(records);
+  for (const proto::BackupEntry& entry : writer.index_.entries()) {
+    const TenantRecord& record = entry.record();
+    if (writer.index_.catalog_id() == catalog_id || record.has_history_end() ||
+        known_timelines.contains(record.timeline()))
+      continue;
+    return make_error(StatusCode::kFailedPrecondition,
+                      "the bucket has the backup of another cluster, with tenant {:?}: restore it first, use "
+                      "another bucket, or discard it by deleting object {}{}",
+                      record.name(), kRootPrefix, kIndexKey);
+  }
+  // The other cluster's copy of a timeline may be longer than what this cluster has restored.
+  if (writer.index_.catalog_id() != catalog_id) {
+    for (proto::BackupEntry& entry : *writer.index_.mutable_entries()) entry.mutable_copy()->clear_is_final();
+  }
+  writer.index_.set_catalog_id(catalog_id);
+  writer.index_.set_run_id(run_id);
+  RETURN_IF_ERROR(writer.write_index(writer.index_));
+  return writer;
+}
+
+Status IndexWriter::write_index(proto::BackupIndex index) {
+  index.set_nonce(generate_random_id());
+  const std::string content = encode_index(index);
+  StatusOr<std::string> etag = store_->put_conditionally(kIndexKey, content, etag_);
+  if (absl::IsFailedPrecondition(etag.status())) {
+    // An earlier write of this run may have taken effect after its error.
+    const StatusOr<object_store::Object> object = store_->get(kIndexKey);
+    if (absl::IsNotFound(object.status())) return absl::AbortedError("the backup's index was deleted");
+    RETURN_IF_ERROR(object.status());
+    if (decode_index(object->content).value_or(proto::BackupIndex()).run_id() != index_.run_id())
+      return absl::AbortedError("another backup to this bucket has begun, and continues this one's work");
+    etag = store_->put_conditionally(kIndexKey, content, object->etag);
+  }
+  ASSIGN_OR_RETURN(etag_, etag);
+  index_ = std::move(index);
+  return OkStatus();
+}
+
+}  // namespace baton::backup

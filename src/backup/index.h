@@ -1,0 +1,64 @@
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "backup/bucket.h"
+
+// The index is the only object that is ever replaced. It names everything that a restoration reads.
+
+namespace baton::backup {
+
+/// By timeline.
+using Records = std::map<uint64_t, proto::TenantRecord>;
+using Copies = std::map<uint64_t, proto::TimelineCopy>;
+
+/// Returns the active tenants of `catalog`, and the histories that its deletions retain.
+Records list_histories(const proto::CatalogSnapshot& catalog);
+/// Returns the timelines of `records`, and those that they have replaced.
+std::set<uint64_t> list_known_timelines(const Records& records);
+/// Keeps the timelines of the tenants that have or had one of `names`, or all without a name. Returns
+/// NotFound for a name without a tenant.
+Status select_tenants(const std::vector<std::string>& names, Records& records);
+
+/// Returns the entries for `records`. A tenant whose latest timeline has no copy keeps its entries of
+/// `previous`. Tenants without a record do so only with `keeps_other_tenants`. Performs no I/O.
+proto::BackupIndex update_index(const proto::BackupIndex& previous, const Records& records,
+                                const Copies& copies, const std::string& passphrase,
+                                bool keeps_other_tenants);
+
+/// Returns the record of `entry` with its passwords.
+StatusOr<proto::TenantRecord> decrypt_record(const proto::BackupEntry& entry, const std::string& passphrase);
+
+proto::BackupReport::Entry describe_copy(const proto::TenantRecord& record, const proto::TimelineCopy& copy,
+                                         const Status& error = OkStatus());
+
+/// Reads the index or a pin.
+StatusOr<proto::BackupIndex> read_index(const Bucket& bucket, const std::string& key = kIndexKey);
+/// Returns the index with the entries that select_tenants keeps.
+StatusOr<proto::BackupIndex> read_selected_entries(const Bucket& bucket,
+                                                   const std::vector<std::string>& names);
+
+/// A pin keeps the objects of its entries from being deleted.
+std::string get_pin_key(uint64_t job_id);
+/// Returns Aborted if the index no longer has the objects of `entries`.
+Status pin_entries(const Bucket& bucket, uint64_t job_id, const proto::BackupIndex& entries);
+
+/// The right to replace the index, until another writer calls `open`. Not thread-safe.
+class IndexWriter {
+ public:
+  /// Refuses the index of another catalog, unless `records` continue all of its active tenants.
+  static StatusOr<IndexWriter> open(const Bucket& bucket, uint64_t catalog_id, const Records& records);
+
+  /// Returns Aborted once another writer has taken over. After any other error, the write may have happened.
+  Status write_index(proto::BackupIndex index);
+  /// Returns what was last written with success.
+  [[nodiscard]] const proto::BackupIndex& get_index() const { return index_; }
+
+ private:
+  StorePtr store_;
+  proto::BackupIndex index_;
+  std::optional<std::string> etag_;
+};
+
+}  // namespace baton::backup

@@ -1,0 +1,43 @@
+#pragma once
+
+#include <map>
+
+#include "backup/bucket.h"
+#include "common/ids.h"
+
+// A batch is one object with the latest committed WAL of many timelines.
+
+namespace baton::backup {
+
+class WalBatch {
+ public:
+  /// `wal` ends at `end`. An empty chunk only records the time.
+  void add_chunk(const proto::StreamPosition& end, std::string_view wal);
+  [[nodiscard]] size_t get_wal_bytes() const { return wal_.size(); }
+  [[nodiscard]] Status upload(const Bucket& bucket) const;
+
+ private:
+  proto::WalBatchHeader header_;
+  std::string wal_;
+};
+
+struct WalChunk {
+  proto::StreamPosition end;
+  std::string wal;
+};
+
+/// Omits the chunks that fail their checksum.
+StatusOr<std::vector<WalChunk>> parse_batch(std::string_view content, size_t header_bytes);
+StatusOr<proto::WalBatchHeader> read_batch_header(const Bucket& bucket, const std::string& key);
+
+/// What the batches and later WAL objects add to a TimelineCopy.
+struct WalTail {
+  proto::StreamPosition end;
+  /// The WAL that no WAL object has, by its start.
+  std::map<Lsn, std::string> parts;
+};
+
+/// Returns the longest gapless tail of each entry, by timeline. A damaged batch can only shorten tails.
+StatusOr<std::map<uint64_t, WalTail>> read_wal_tails(const Bucket& bucket, const proto::BackupIndex& index);
+
+}  // namespace baton::backup

@@ -1,0 +1,143 @@
+#include "cli/api_client.h"
+
+#include <absl/strings/str_split.h>
+#include <absl/strings/strip.h>
+
+#include <boost/asio/ip/host_name.hpp>
+
+#include "common/crypto.h"
+#include "controller/api/route.h"
+#include "http/url.h"
+
+namespace baton::cli {
+namespace {
+
+constexpr Duration kFlushTimeout = 1h;
+constexpr int kWaitSeconds = 20;
+constexpr size_t kMinAttemptCount = 3;
+
+std::string get_variable(const char* name) {
+  const char* value = getenv(name);
+  return value == nullptr ? "" : value;
+}
+
+proto::ApiRequest make_request(const std::string& method, const std::string& path, const Json& arguments) {
+  proto::ApiRequest request;
+  request.set_method(method);
+  request.set_path(path);
+  request.set_client_address(fmt::format("{}@{}", getuid(), asio::ip::host_name()));
+  if (method == "GET" || method == "DELETE") {
+    http::Fields query;
+    for (const auto& [name, value] : arguments.items())
+      query[name] = value.is_string() ? value.get<std::string>() : value.dump();
+    request.set_query(http::encode_query(query));
+  } else {
+    request.set_body(arguments.dump(-1, ' ', false, Json::error_handler_t::replace));
+  }
+  return request;
+}
+
+StatusOr<Json> parse_response(const proto::ApiResponse& response) {
+  Json document = Json::parse(response.body(), nullptr, /*allow_exceptions=*/false);
+  if (document.is_object() && response.status() < 300) return document;
+  if (!document.is_object() || !document["error"].is_object())
+    return make_error(StatusCode::kUnavailable, "HTTP {}: {}", response.status(), response.body());
+  const std::string message = document["error"].value("message", "");
+  for (const StatusCode code : {StatusCode::kNotFound, StatusCode::kAlreadyExists}) {
+    Status status(code, message);
+    if (document["error"].value("code", "") == controller::api::classify_error(status).name) return status;
+  }
+  return absl::UnknownError(message);
+}
+
+}  // namespace
+
+StatusOr<ApiClient> ApiClient::open(const std::filesystem::path& directory) {
+  ApiClient client;
+  client.urls_ = absl::StrSplit(get_variable("BATON_URL"), ',', absl::SkipEmpty());
+  if (client.urls_.empty()) {
+    ASSIGN_OR_RETURN(client.cluster_, ClusterClient::open(directory));
+    return client;
+  }
+  client.token_ = http::encode_percent(get_variable("BATON_TOKEN"));
+  if (client.token_.empty()) return absl::InvalidArgumentError("BATON_URL is set, but BATON_TOKEN is not");
+  client.http_client_ =
+      std::make_unique<http::Client>(http::TlsOptions{.ca_file = get_variable("BATON_CA_FILE")});
+  return client;
+}
+
+StatusOr<Json> ApiClient::send_request(const std::string& method, const std::string& path,
+                                       const Json& arguments) {
+  return exchange_request(make_request(method, path, arguments));
+}
+
+StatusOr<Json> ApiClient::run_operation(const std::string& method, const std::string& path, Json arguments) {
+  arguments["wait"] = kWaitSeconds;
+  proto::ApiRequest request = make_request(method, path, arguments);
+  request.set_idempotency_key(encode_hex(generate_random_bytes(16)));
+  ASSIGN_OR_RETURN(Json operation, exchange_request(request));
+  const std::string id = operation.value("id", "");
+  while (operation["state"] == "running") {
+    const StatusOr<Json> result = send_request("GET", "/v1/operations/" + id, {{"wait", kWaitSeconds}});
+    if (!result.ok())
+      return make_error(StatusCode::kUnavailable, "operation {} may continue: {}", id, result.status());
+    operation = *result;
+  }
+  if (operation["state"] == "failed") return absl::UnknownError(operation["error"].value("message", ""));
+  return operation;
+}
+
+StatusOr<Json> ApiClient::list_items(const std::string& path, const std::string& member, Json arguments) {
+  Json items = Json::array();
+  arguments["limit"] = 1000;
+  do {
+    ASSIGN_OR_RETURN(Json page, send_request("GET", path, arguments));
+    for (Json& item : page[member]) items.push_back(std::move(item));
+    arguments["after"] = page["next"];
+  } while (!arguments["after"].is_null());
+  return items;
+}
+
+StatusOr<proto::ApiResponse> ApiClient::exchange_once(const proto::ApiRequest& request) {
+  const Duration timeout = request.path().ends_with("/flush") ? kFlushTimeout : kControllerTimeout;
+  if (cluster_) return cluster_->call_role<proto::ApiResponse>("controller", request, timeout);
+  http::ClientRequest message{
+      .method = request.method(),
+      .url = fmt::format("{}{}?{}", absl::StripSuffix(urls_.front(), "/"), request.path(), request.query()),
+      .headers = {{"authorization", "Bearer " + token_}, {"content-type", "application/json"}},
+      .body = request.body(),
+      .idle_timeout = timeout};
+  if (!request.idempotency_key().empty()) message.headers["idempotency-key"] = request.idempotency_key();
+  const StatusOr<http::Response> reply = http_client_->send(message);
+  if (!reply.ok()) {
+    std::ranges::rotate(urls_, urls_.begin() + 1);
+    return reply.status();
+  }
+  proto::ApiResponse response;
+  response.set_status(reply->status);
+  response.set_body(reply->body);
+  return response;
+}
+
+StatusOr<Json> ApiClient::exchange_request(const proto::ApiRequest& request) {
+  const bool starts_operation = !request.idempotency_key().empty();
+  // Without a controller at this point, the request is certain to have no effect.
+  if (cluster_) RETURN_IF_ERROR(cluster_->find_live_address("controller").status());
+  for (size_t attempt = 1;; ++attempt) {
+    const StatusOr<proto::ApiResponse> response = exchange_once(request);
+    if (response.ok()) return parse_response(*response);
+    if ((!starts_operation && request.method() != "GET") ||
+        attempt >= std::max(kMinAttemptCount, urls_.size()) ||
+        (cluster_ && !cluster_->find_live_address("controller").ok())) {
+      return starts_operation
+                 ? add_context(response.status(), "the operation continues if a controller has stored it")
+                 : response.status();
+    }
+  }
+}
+
+std::string make_tenant_path(const std::string& name, std::string_view suffix) {
+  return fmt::format("/v1/tenants/{}{}", http::encode_percent(name), suffix);
+}
+
+}  // namespace baton::cli

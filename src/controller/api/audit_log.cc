@@ -1,0 +1,149 @@
+#include "controller/api/audit_log.h"
+
+#include "cluster_status/tenant_record.h"
+#include "common/crypto.h"
+#include "controller/api/handlers.h"
+#include "controller/operation/audit_entry.h"
+#include "controller/operation/executor.h"
+
+namespace baton::controller::api {
+namespace {
+
+using proto::AuditEntry;
+
+/// An object's key continues with the cursors of its last and first entries, so objects are listed by their
+/// end.
+constexpr std::string_view kObjectPrefix = "audit.";
+constexpr std::chrono::microseconds kOperationRetention = 24h;
+constexpr size_t kMaxWritesPerTransaction = 100;
+constexpr size_t kMaxMessageBytes = 1000;
+
+std::string get_cursor(const AuditEntry& entry) {
+  return get_audit_key(entry).substr(std::strlen(kAuditPrefix));
+}
+
+/// The result is ordered by cursor.
+StatusOr<proto::AuditEntryList> read_recent_entries(catalog::EtcdClient& etcd) {
+  ASSIGN_OR_RETURN(const catalog::KeyRange range, etcd.get_prefix(kAuditPrefix));
+  proto::AuditEntryList list;
+  for (const catalog::KeyValue& entry : range.entries)
+    RETURN_IF_ERROR(add_context(decode_stored_message(entry.value, *list.add_entries()), entry.key));
+  return list;
+}
+
+Status remove_keys(catalog::EtcdClient& etcd, std::vector<catalog::ConditionalWrite> writes) {
+  while (!writes.empty()) {
+    const auto start =
+        writes.end() - static_cast<ptrdiff_t>(std::min(writes.size(), kMaxWritesPerTransaction));
+    RETURN_IF_ERROR(etcd.commit_writes({start, writes.end()}));
+    writes.erase(start, writes.end());
+  }
+  return OkStatus();
+}
+
+Status move_entries_to_object_storage(const node::Node& node) {
+  ASSIGN_OR_RETURN(const proto::AuditEntryList list, read_recent_entries(*node.etcd));
+  if (list.entries().empty() || !node.object_store) return OkStatus();
+  RETURN_IF_ERROR(
+      node.object_store->put(fmt::format("{}{}.{}", kObjectPrefix, get_cursor(*list.entries().rbegin()),
+                                         get_cursor(list.entries(0))),
+                             encode_stored_message(list)));
+  std::vector<catalog::ConditionalWrite> writes;
+  for (const AuditEntry& entry : list.entries()) writes.push_back({.key = get_audit_key(entry)});
+  return remove_keys(*node.etcd, std::move(writes));
+}
+
+Status remove_old_operations(catalog::EtcdClient& etcd) {
+  ASSIGN_OR_RETURN(const catalog::KeyRange range, etcd.get_prefix(kOperationPrefix));
+  std::vector<catalog::ConditionalWrite> writes;
+  for (const catalog::KeyValue& entry : range.entries) {
+    proto::Operation operation;
+    RETURN_IF_ERROR(add_context(decode_stored_message(entry.value, operation), entry.key));
+    if (operation.step() == proto::Operation::DONE &&
+        get_unix_time_us() - operation.updated_at_us() > kOperationRetention.count())
+      writes.push_back({.key = entry.key, .expected_revision = entry.revision});
+  }
+  return remove_keys(etcd, std::move(writes));
+}
+
+Json describe_entry(const AuditEntry& entry) {
+  Json changes = Json::array();
+  for (const proto::FieldChange& change : entry.changes()) {
+    changes.push_back({{"field", change.field()},
+                       {"old", Json::parse(change.old_value(), nullptr, false)},
+                       {"new", Json::parse(change.new_value(), nullptr, false)}});
+  }
+  const Status status(static_cast<StatusCode>(entry.error_code()), entry.error_message());
+  return {{"time", cluster_status::describe_time(entry.time_us())},
+          {"id", fmt::format("{:016x}", entry.id())},
+          {"actor", entry.actor().name()},
+          {"address", entry.actor().address()},
+          {"action", entry.action()},
+          {"tenant", entry.tenant_name().empty() ? Json() : Json(entry.tenant_name())},
+          {"tenant_id", entry.tenant_id() == 0 ? Json() : Json(to_string(TenantId(entry.tenant_id())))},
+          {"changes", changes},
+          {"result", status.ok() ? "ok" : classify_error(status).name},
+          {"error", describe_error(status)}};
+}
+
+StatusOr<Json> read_page(const Call& call) {
+  const node::Node& node = call.cluster->node;
+  const proto::ApiArguments& arguments = call.arguments;
+  const int64_t start_time_us =
+      arguments.has_since_seconds() ? get_unix_time_us() - int64_t{arguments.since_seconds()} * 1'000'000 : 0;
+  const std::string start_cursor =
+      std::max(arguments.after(), fmt::format("{:016x}", std::max<int64_t>(start_time_us, 0)));
+  // An entry can be in several objects and in etcd.
+  std::map<std::string, Json> items;
+  const auto add_entries = [&](const proto::AuditEntryList& list) {
+    for (const AuditEntry& entry : list.entries()) {
+      if (get_cursor(entry) > start_cursor && is_in_scope(call, entry.project()) &&
+          (arguments.tenant().empty() || arguments.tenant() == entry.tenant_name()))
+        items[get_cursor(entry)] = describe_entry(entry);
+      if (items.size() > arguments.limit() + 1) items.erase(std::prev(items.end()));
+    }
+  };
+  // An entry leaves etcd after its upload, so this order of reads misses none.
+  ASSIGN_OR_RETURN(proto::AuditEntryList list, read_recent_entries(*node.etcd));
+  add_entries(list);
+  if (!node.object_store) return make_page(call, "entries", items);
+  const std::string prefix(kObjectPrefix);
+  ASSIGN_OR_RETURN(const auto objects, node.object_store->list(prefix, prefix + start_cursor));
+  for (const object_store::ObjectInfo& object : objects) {
+    if (items.size() > arguments.limit() &&
+        object.key.substr(object.key.rfind('.') + 1) > items.rbegin()->first)
+      continue;
+    ASSIGN_OR_RETURN(const object_store::Object stored, node.object_store->get(object.key));
+    RETURN_IF_ERROR(add_context(decode_stored_message(stored.content, list), object.key));
+    add_entries(list);
+  }
+  return make_page(call, "entries", items);
+}
+
+}  // namespace
+
+Task<Status> store_audit_entry(Cluster* cluster, AuditEntry entry) {
+  entry.set_id(generate_random_id());
+  entry.set_time_us(get_unix_time_us());
+  entry.set_error_message(entry.error_message().substr(0, kMaxMessageBytes));
+  co_return co_await cluster->call_etcd([&](catalog::EtcdClient& etcd) {
+    return etcd.put(get_audit_key(entry), encode_stored_message(entry)).status();
+  });
+}
+
+Task<StatusOr<Json>> list_audit_entries(Call* call) {
+  return run_blocking(call->cluster->node.blocking_executor, [call] { return read_page(*call); });
+}
+
+Task<> archive_audit_log(Cluster* cluster, const LeaderElection* election, Duration interval) {
+  while (true) {
+    co_await sleep_for(interval);
+    if (!election->is_leader()) continue;
+    Status status = co_await cluster->call_etcd(remove_old_operations);
+    status.Update(co_await run_blocking(cluster->node.blocking_executor,
+                                        [cluster] { return move_entries_to_object_storage(cluster->node); }));
+    if (!status.ok()) spdlog::warn("cannot archive the audit log yet: {}", status);
+  }
+}
+
+}  // namespace baton::controller::api

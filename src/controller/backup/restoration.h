@@ -1,0 +1,15 @@
+#pragma once
+
+#include "controller/cluster.h"
+#include "protocol/backup.pb.h"
+
+namespace baton::controller {
+
+/// Stores the selected timelines of a backup as archived histories, and undeletes their tenants. It copies no
+/// layer, but stores a job for finish_restoration. A repetition continues an interrupted call.
+Task<StatusOr<proto::BackupReport>> restore_backup(Cluster* cluster, proto::RestoreBackupRequest request);
+
+/// Has page servers copy the job's remaining objects into the cluster's own bucket, and then removes the job.
+Task<Status> finish_restoration(Cluster* cluster, proto::BackupJob job);
+
+}  // namespace baton::controller

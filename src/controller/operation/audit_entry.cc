@@ -1,0 +1,68 @@
+#include "controller/operation/audit_entry.h"
+
+#include "catalog/timeline_records.h"
+#include "cluster_status/tenant_record.h"
+#include "controller/operation/state_machine.h"
+
+namespace baton::controller {
+namespace {
+
+using cluster_status::Json;
+
+/// Each setting is a field of its own.
+Json list_fields(const std::optional<proto::TenantRecord>& tenant) {
+  if (!tenant || tenant->state() != proto::TenantRecord::ACTIVE) return Json::object();
+  Json fields = cluster_status::describe_record(*tenant);
+  fields.erase("settings");
+  for (const auto& [name, value] : tenant->settings()) fields["settings." + name] = value;
+  return fields;
+}
+
+std::string format_value(const std::string& field, const Json& value) {
+  const bool is_hidden = !value.is_null() && field.starts_with("settings.") &&
+                         cluster_status::may_be_secret(field.substr(field.find('.') + 1));
+  return (is_hidden ? Json(cluster_status::kHiddenValue) : value)
+      .dump(-1, ' ', false, Json::error_handler_t::replace);
+}
+
+}  // namespace
+
+std::string get_audit_key(const proto::AuditEntry& entry) {
+  return fmt::format("{}{:016x}-{:016x}", kAuditPrefix, entry.time_us(), entry.id());
+}
+
+void record_changes(const std::optional<proto::TenantRecord>& previous,
+                    const std::optional<proto::TenantRecord>& current, proto::Operation& operation) {
+  Json old_fields = list_fields(previous);
+  Json new_fields = list_fields(current);
+  for (const auto& [field, value] : old_fields.items()) new_fields.emplace(field, nullptr);
+  for (const auto& [field, value] : new_fields.items()) {
+    if (old_fields[field] == value) continue;
+    proto::FieldChange& change = *operation.add_changes();
+    change.set_field(field);
+    change.set_old_value(format_value(field, old_fields[field]));
+    change.set_new_value(format_value(field, value));
+  }
+}
+
+proto::AuditEntry make_audit_entry(const proto::Operation& operation,
+                                   const std::optional<proto::TenantRecord>& tenant) {
+  proto::AuditEntry entry;
+  entry.set_id(operation.id());
+  entry.set_time_us(operation.updated_at_us());
+  *entry.mutable_actor() = operation.actor();
+  entry.set_action(get_kind_name(operation));
+  entry.set_tenant_name(operation.tenant_name());
+  entry.set_tenant_id(operation.tenant_id());
+  entry.set_project(operation.is_committed() ? operation.project() : operation.actor().project());
+  if (!operation.is_committed() && tenant) {
+    entry.set_tenant_id(catalog::get_tenant_id(*tenant).value);
+    entry.set_project(tenant->project());
+  }
+  *entry.mutable_changes() = operation.changes();
+  entry.set_error_code(operation.error_code());
+  entry.set_error_message(operation.error_message());
+  return entry;
+}
+
+}  // namespace baton::controller

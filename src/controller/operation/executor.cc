@@ -1,0 +1,222 @@
+#include "controller/operation/executor.h"
+
+#include <google/protobuf/util/message_differencer.h>
+
+#include "catalog/records.h"
+#include "controller/operation/audit_entry.h"
+
+namespace baton::controller {
+namespace {
+
+using proto::Operation;
+
+constexpr Duration kPollInterval = 100ms;
+constexpr Duration kEtcdTimeout = 5s;
+/// An operation that is not stuck usually ends before it is preempted.
+constexpr Duration kPreemptionDelay = 5s;
+constexpr Duration kSubmissionTimeout = 60s;
+/// After a longer effect, the placement may have changed, or another executor may have taken over.
+constexpr Duration kMaxRecordAge = 1s;
+
+}  // namespace
+
+Task<StatusOr<Operation>> OperationExecutor::submit_operation(Operation operation) {
+  if (operation.id() == 0) operation.set_id(environment_.generate_id());
+  const Attempt attempt = begin_attempt(operation);
+  const int64_t start_time_us = environment_.get_time_us();
+  for (int64_t reply_time_us = start_time_us;; co_await environment_.wait_for_notification(kPollInterval)) {
+    StatusOr<Operation> stored =
+        co_await attempt_submission(operation, get_elapsed_time(start_time_us) >= kPreemptionDelay);
+    if (stored.ok() && stored->executor_id() == *attempt)
+      spawn(co_await asio::this_coro::executor, run_attempt(operation.tenant_name(), attempt));
+    if (absl::IsAborted(stored.status())) {
+      if (operation.is_internal() || get_elapsed_time(start_time_us) >= kSubmissionTimeout) co_return stored;
+      reply_time_us = environment_.get_time_us();
+    } else if (!is_retryable(stored.status()) || get_elapsed_time(reply_time_us) >= kEtcdTimeout) {
+      co_return stored;
+    }
+  }
+}
+
+Task<StatusOr<Operation>> OperationExecutor::wait_for_operation(uint64_t id, Duration timeout) {
+  const int64_t start_time_us = environment_.get_time_us();
+  for (int64_t reply_time_us = start_time_us;;) {
+    const auto stored = co_await read_record<Operation>(get_operation_key(id));
+    if (!stored.ok() && (!is_retryable(stored.status()) || get_elapsed_time(reply_time_us) >= kEtcdTimeout))
+      co_return add_context(stored.status(), fmt::format("the outcome of operation {:016x} is unknown", id));
+    if (stored.ok()) {
+      if (!*stored) co_return make_error(StatusCode::kNotFound, "operation {:016x} does not exist", id);
+      if ((*stored)->step() == Operation::DONE || get_elapsed_time(start_time_us) >= timeout)
+        co_return **stored;
+    }
+    do {
+      co_await environment_.wait_for_notification(kPollInterval);
+    } while (stored.ok() && is_running((*stored)->executor_id()) &&
+             get_elapsed_time(start_time_us) < timeout);
+    if (stored.ok()) reply_time_us = environment_.get_time_us();
+  }
+}
+
+Task<Status> OperationExecutor::resume_operations(bool includes_others) {
+  CO_ASSIGN_OR_RETURN(const catalog::KeyRange range,
+                      co_await environment_.read_prefix(kRunningOperationPrefix));
+  const auto resume_operation = [&](catalog::KeyValue entry) -> Task<Status> {
+    VersionedRecords records;
+    records.revisions[entry.key] = entry.revision;
+    CO_RETURN_IF_ERROR(add_context(decode_stored_message(entry.value, records.operation), entry.key));
+    if (!includes_others && records.operation.controller_id() != controller_id_) co_return OkStatus();
+    if (!co_await is_abandoned(records.operation)) co_return OkStatus();
+    co_return co_await take_over_operation(records, "");
+  };
+  std::vector<Task<Status>> resumptions;
+  std::ranges::transform(range.entries, std::back_inserter(resumptions), std::cref(resume_operation));
+  for (const Status& status : co_await await_all(std::move(resumptions))) CO_RETURN_IF_ERROR(status);
+  co_return OkStatus();
+}
+
+OperationExecutor::Attempt OperationExecutor::begin_attempt(Operation& operation) {
+  operation.set_controller_id(controller_id_);
+  operation.set_executor_id(environment_.generate_id());
+  const auto position = executor_ids_.insert(operation.executor_id()).first;
+  return {&*position, [this, position](const uint64_t*) { executor_ids_.erase(position); }};
+}
+
+template <class Record>
+Task<StatusOr<std::optional<Record>>> OperationExecutor::read_record(std::string key,
+                                                                     VersionedRecords* records) {
+  CO_ASSIGN_OR_RETURN(const auto entry, co_await environment_.read_key(key));
+  if (records != nullptr) records->revisions[key] = entry ? entry->revision : 0;
+  std::optional<Record> record;
+  if (entry) CO_RETURN_IF_ERROR(add_context(decode_stored_message(entry->value, record.emplace()), key));
+  co_return record;
+}
+
+Task<StatusOr<OperationExecutor::VersionedRecords>> OperationExecutor::read_records(std::string name) {
+  // The operation is read first, so its revision also covers the later reads.
+  VersionedRecords records;
+  CO_ASSIGN_OR_RETURN(const auto operation,
+                      co_await read_record<Operation>(kRunningOperationPrefix + name, &records));
+  records.operation = operation.value_or(Operation());
+  CO_ASSIGN_OR_RETURN(records.tenant,
+                      co_await read_record<proto::TenantRecord>(catalog::get_tenant_key(name), &records));
+  if (!needs_deletions(records)) co_return records;
+  CO_ASSIGN_OR_RETURN(const catalog::KeyRange range,
+                      co_await environment_.read_prefix(catalog::kDeletionPrefix));
+  for (const catalog::KeyValue& entry : range.entries) {
+    proto::Deletion deletion;
+    CO_RETURN_IF_ERROR(add_context(decode_stored_message(entry.value, deletion), entry.key));
+    if (deletion.tenant().name() != name) continue;
+    records.deletions.push_back(std::move(deletion));
+    records.revisions[entry.key] = entry.revision;
+  }
+  co_return records;
+}
+
+Task<Status> OperationExecutor::store_transition(const VersionedRecords& records, Transition transition) {
+  std::vector<catalog::ConditionalWrite> writes;
+  const auto add_write = [&](const std::string& key, const google::protobuf::Message* record) {
+    catalog::ConditionalWrite& write = writes.emplace_back(catalog::ConditionalWrite{.key = key});
+    if (record != nullptr) write.value = encode_stored_message(*record);
+    if (records.revisions.contains(key)) write.expected_revision = records.revisions.at(key);
+  };
+  Operation& operation = transition.operation;
+  const auto& tenant = transition.tenant;
+  if (tenant && records.tenant ? !google::protobuf::util::MessageDifferencer::Equals(*tenant, *records.tenant)
+                               : tenant || records.tenant) {
+    add_write(catalog::get_tenant_key(operation.tenant_name()), tenant ? &*tenant : nullptr);
+    record_changes(records.tenant, tenant, operation);
+  }
+  for (const proto::Deletion& deletion : transition.deletions)
+    add_write(catalog::get_deletion_key(deletion.tenant()), &deletion);
+  const bool is_done = operation.step() == Operation::DONE;
+  if (is_done) operation.clear_previous_record();
+  add_write(kRunningOperationPrefix + operation.tenant_name(), is_done ? nullptr : &operation);
+  if (!operation.is_internal()) add_write(get_operation_key(operation.id()), &operation);
+  if (is_done && (!operation.is_internal() || !operation.changes().empty())) {
+    const proto::AuditEntry entry = make_audit_entry(operation, records.tenant);
+    add_write(get_audit_key(entry), &entry);
+  }
+  return environment_.commit_writes(std::move(writes));
+}
+
+Task<bool> OperationExecutor::is_abandoned(Operation operation) {
+  if (operation.controller_id() == controller_id_) co_return !is_running(operation.executor_id());
+  co_return !co_await environment_.is_executor_running(operation);
+}
+
+Task<Status> OperationExecutor::take_over_operation(VersionedRecords records, std::string abort_reason) {
+  Transition transition{prepare_takeover(records.operation, environment_.get_time_us()), records.tenant};
+  if (!abort_reason.empty()) transition.operation.set_abort_reason(abort_reason);
+  const Attempt attempt = begin_attempt(transition.operation);
+  CO_RETURN_IF_ERROR(co_await store_transition(records, transition));
+  spawn(co_await asio::this_coro::executor, run_attempt(records.operation.tenant_name(), attempt));
+  co_return OkStatus();
+}
+
+Task<StatusOr<Operation>> OperationExecutor::attempt_submission(Operation operation, bool may_preempt) {
+  CO_ASSIGN_OR_RETURN(VersionedRecords records, co_await read_records(operation.tenant_name()));
+  CO_ASSIGN_OR_RETURN(const auto stored,
+                      co_await read_record<Operation>(get_operation_key(operation.id()), &records));
+  if (stored && stored->request_hash() != operation.request_hash())
+    co_return absl::InvalidArgumentError("the idempotency key belongs to another request");
+  if (stored) co_return *stored;
+  const Operation& running = records.operation;
+  if (running.id() == 0) {
+    CO_RETURN_IF_ERROR(check_request(operation, records.tenant));
+    operation.set_accepted_at_us(environment_.get_time_us());
+    operation.set_updated_at_us(operation.accepted_at_us());
+    const Transition transition{operation, records.tenant};
+    CO_RETURN_IF_ERROR(co_await store_transition(records, transition));
+    co_return operation;
+  }
+  if (operation.has_creation() && !running.has_deletion())
+    CO_RETURN_IF_ERROR(check_request(operation, records.tenant));
+  if (may_preempt && preempts_operation(operation, records)) {
+    CO_RETURN_IF_ERROR(co_await take_over_operation(
+        records,
+        fmt::format("another request, `tenant {}`, has ended the operation", get_kind_name(operation))));
+  } else if (!operation.is_internal() && co_await is_abandoned(running)) {
+    CO_RETURN_IF_ERROR(co_await take_over_operation(records, ""));
+  }
+  co_return make_error(StatusCode::kAborted,
+                       "operation {:016x}, `tenant {}`, is still running on tenant {:?}", running.id(),
+                       get_kind_name(running), running.tenant_name());
+}
+
+Task<> OperationExecutor::run_attempt(std::string name, Attempt attempt) {
+  Observations observations;
+  // After kEtcdTimeout without etcd, the attempt ends, so that another controller can take over.
+  for (int64_t progress_time_us = environment_.get_time_us();
+       get_elapsed_time(progress_time_us) < kEtcdTimeout;) {
+    StatusOr<VersionedRecords> records = co_await read_records(name);
+    Status status = records.status();
+    while (status.ok() && records->operation.executor_id() == *attempt) {
+      observations.time_us = environment_.get_time_us();
+      Action action = get_next_action(*records, observations);
+      if (auto* transition = std::get_if<Transition>(&action)) {
+        status = co_await store_transition(*records, std::move(*transition));
+        break;
+      }
+      const Effect effect = std::get<Effect>(action);
+      const Status result = co_await environment_.run_effect(effect, &*records, &observations);
+      observations.results[effect] = result;
+      if (get_elapsed_time(observations.time_us) >= kMaxRecordAge)
+        records = (co_await read_records(name)).value_or(*records);
+      progress_time_us = environment_.get_time_us();
+    }
+    if (records.ok() && records->operation.executor_id() != *attempt) break;
+    if (status.ok() || absl::IsAborted(status)) {
+      progress_time_us = environment_.get_time_us();
+    } else {
+      co_await environment_.wait_for_notification(kPollInterval);
+    }
+  }
+  attempt.reset();
+  environment_.notify_waiters();
+}
+
+Duration OperationExecutor::get_elapsed_time(int64_t start_time_us) {
+  return std::chrono::microseconds(environment_.get_time_us() - start_time_us);
+}
+
+}  // namespace baton::controller

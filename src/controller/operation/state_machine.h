@@ -1,0 +1,94 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <variant>
+
+#include "common/status.h"
+#include "controller/placement/inventory.h"
+#include "protocol/operation.pb.h"
+#include "protocol/pageserver.pb.h"
+
+/// Decides every step of a tenant operation. Performs no I/O and reads no clock. README.md has the
+/// invariants.
+namespace baton::controller {
+
+/// How long a purge or a shorter retention waits if its actor is no administrator.
+inline constexpr std::chrono::microseconds kDestructionDelay = 72h;
+
+/// Work outside etcd. Each can be repeated, and none before the commit step changes an existing timeline's
+/// data.
+enum class Effect : uint8_t {
+  kProveCatalog,
+  /// For the timeline of find_unfinished_timeline.
+  kCheckLogIsUnused,
+  /// Sets the fields of Observations that the request needs.
+  kPlan,
+  kCreateTimeline,
+  kCreateLog,
+  kReadVerifiers,
+  kCheckReplacement,
+  kSaveUnloggedRelations,
+  /// These follow the commit step.
+  kStopWriters,
+  kAdvanceEndedTimelines,
+  kAwaitOptions,
+  kAwaitRevertedOptions,
+  kSplitManifests,
+};
+
+/// What etcd has for one tenant name.
+struct Records {
+  proto::Operation operation;
+  std::optional<proto::TenantRecord> tenant;
+  /// Empty unless needs_deletions.
+  std::vector<proto::Deletion> deletions;
+};
+
+/// What one attempt has learned. It is never stored, so an attempt after a takeover starts without it.
+struct Observations {
+  int64_t time_us = 0;
+  std::map<Effect, Status> results;
+  /// The record of the new timeline. For an update, only its passwords count.
+  proto::TenantRecord plan;
+  std::optional<proto::TenantRecord> source;
+  proto::CreateTimelineRequest timeline_request;
+  std::optional<Inventory> inventory;
+  proto::TenantRecovery replacement;
+  /// While it exists, other placements count `plan`.
+  std::shared_ptr<void> placement_guard;
+};
+
+/// One etcd transaction, conditional on the revisions of the Records that it was derived from.
+struct Transition {
+  proto::Operation operation;
+  std::optional<proto::TenantRecord> tenant;
+  /// Only those that are new or changed.
+  std::vector<proto::Deletion> deletions;
+};
+
+using Action = std::variant<Effect, Transition>;
+
+/// Requires an operation that is not DONE.
+[[nodiscard]] Action get_next_action(const Records& records, const Observations& observations);
+
+/// Returns `operation` as another executor continues it. Before its commit step, it starts again.
+[[nodiscard]] proto::Operation prepare_takeover(proto::Operation operation, int64_t time_us);
+
+/// Returns whether `request` ends the slow `records.operation`, instead of waiting for it.
+[[nodiscard]] bool preempts_operation(const proto::Operation& request, const Records& records);
+
+/// Returns the error with which `operation` would be refused because of the record of its name.
+Status check_request(const proto::Operation& operation, const std::optional<proto::TenantRecord>& tenant);
+
+[[nodiscard]] bool needs_deletions(const Records& records);
+/// Returns the internal operation that the record calls for, if any.
+std::optional<proto::Operation> derive_operation(const proto::TenantRecord& tenant, int64_t time_us);
+/// Returns the record itself or its pending successor if in state CREATING, or null.
+const proto::TenantRecord* find_unfinished_timeline(const proto::TenantRecord& tenant);
+
+/// Returns the name of the command, such as "branch".
+std::string get_kind_name(const proto::Operation& operation);
+Status get_error(const proto::Operation& operation);
+
+}  // namespace baton::controller

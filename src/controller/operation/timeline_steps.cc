@@ -1,0 +1,92 @@
+// The operations that create a timeline: create, branch, undelete, restore and recover.
+#include "controller/operation/steps.h"
+#include "controller/tenant/retention.h"
+
+namespace baton::controller {
+namespace {
+
+using proto::Operation;
+using proto::TenantRecord;
+
+/// The record names the timeline before it has any data, so that a failure leaks none.
+Action reserve_timeline(const StepContext& context) {
+  if (auto action = context.require_effects({Effect::kPlan})) return *action;
+  const TenantRecord& plan = context.observations.plan;
+  Transition transition = context.enter_step(Operation::RESERVED);
+  transition.operation.set_reserved_timeline(plan.timeline());
+  (transition.tenant ? *transition.tenant->mutable_pending_successor() : transition.tenant.emplace()) = plan;
+  return transition;
+}
+
+/// Keeps the name, the passwords and the options.
+void adopt_successor(TenantRecord& tenant, const Observations& observations) {
+  const TenantRecord& successor = observations.plan;
+  tenant.clear_pending_successor();
+  tenant.add_former_timelines(tenant.timeline());
+  tenant.add_credentials_timelines(tenant.timeline());
+  (*tenant.mutable_parent_timelines())[successor.timeline()] =
+      observations.timeline_request.source_timeline();
+  tenant.set_id(successor.id());
+  tenant.set_postgres_major_version(successor.postgres_major_version());
+  tenant.set_timeline(successor.timeline());
+  tenant.set_start_lsn(successor.start_lsn());
+  tenant.set_created_at_us(observations.time_us);
+  *tenant.mutable_inherited_verifiers() = successor.inherited_verifiers();
+  *tenant.mutable_keepers() = successor.keepers();
+  *tenant.mutable_shards() = successor.shards();
+  *tenant.mutable_agents() = successor.agents();
+  *tenant.mutable_replica_agents() = successor.replica_agents();
+  tenant.clear_keeper_change();
+  tenant.clear_replaced_pageservers();
+  tenant.clear_pending_shard_count();
+  tenant.clear_obsolete_shard_counts();
+}
+
+Transition commit_replacement(const StepContext& context) {
+  const Observations& observations = context.observations;
+  Transition transition = context.begin_commit();
+  TenantRecord replaced = *context.tenant;
+  if (context.operation.has_restore()) replaced.mutable_history_end()->set_time_us(observations.time_us);
+  transition.deletions.push_back(make_deletion(replaced));
+  adopt_successor(*transition.tenant, observations);
+  proto::TenantRecovery& result = *transition.operation.mutable_replacement() = observations.replacement;
+  result.set_old_timeline(replaced.timeline());
+  result.set_new_timeline(observations.plan.timeline());
+  result.set_end_lsn(observations.plan.start_lsn());
+  return transition;
+}
+
+}  // namespace
+
+Action advance_creation(const StepContext& context) {
+  if (context.is_at_step(Operation::ACCEPTED)) return reserve_timeline(context);
+  if (auto action =
+          context.require_effects({Effect::kCreateTimeline, Effect::kReadVerifiers, Effect::kCreateLog}))
+    return *action;
+  Transition transition = context.begin_commit();
+  transition.operation.set_step(Operation::DONE);
+  transition.tenant = context.observations.plan;
+  transition.tenant->set_state(TenantRecord::ACTIVE);
+  return transition;
+}
+
+Action advance_replacement(const StepContext& context) {
+  if (context.is_at_step(Operation::ACCEPTED)) return reserve_timeline(context);
+  if (context.is_at_step(Operation::RESERVED)) {
+    auto action = context.require_effects(
+        {Effect::kCreateTimeline, Effect::kCreateLog, Effect::kCheckReplacement, Effect::kReadVerifiers});
+    if (!action && context.operation.has_restore())
+      action = context.require_effects({Effect::kSaveUnloggedRelations});
+    return action ? *action : commit_replacement(context);
+  }
+  // A restored tenant waits for the second effect, also if the first has failed.
+  for (const Effect effect : {Effect::kStopWriters, Effect::kAdvanceEndedTimelines}) {
+    if (!context.observations.results.contains(effect)) return effect;
+  }
+  Transition transition = context.finish_operation(context.observations.results.at(Effect::kStopWriters));
+  *transition.operation.mutable_replacement()->mutable_unconfirmed_nodes() =
+      context.observations.replacement.unconfirmed_nodes();
+  return transition;
+}
+
+}  // namespace baton::controller

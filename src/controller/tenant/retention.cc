@@ -1,0 +1,154 @@
+#include "controller/tenant/retention.h"
+
+#include "consensus/quorum.h"
+
+namespace baton::controller {
+namespace {
+
+using catalog::get_tenant_id;
+using proto::Deletion;
+using proto::TenantRecord;
+
+uint64_t get_retention_seconds(const TenantRecord& record, int64_t time_us) {
+  return record.purge_at_us() != 0 && record.purge_at_us() <= time_us ? 0 : record.retention_seconds();
+}
+
+/// Returns whether `later` is another tenant that has had the name of the deleted `earlier` since.
+bool has_reused_name(const TenantRecord& later, const TenantRecord& earlier) {
+  if (later.name() != earlier.name() || get_tenant_id(later) == get_tenant_id(earlier)) return false;
+  return later.has_history_end() ? later.history_end().time_us() > earlier.history_end().time_us()
+                                 : later.state() == TenantRecord::ACTIVE;
+}
+
+}  // namespace
+
+Status make_missing_tenant_error(const std::string& name) {
+  return make_error(StatusCode::kNotFound, "tenant {:?} does not exist", name);
+}
+
+bool is_deleted_tenant(const TenantRecord& record) {
+  return record.state() == TenantRecord::DELETING &&
+         (record.has_history_end() || record.retention_seconds() == 0);
+}
+
+Deletion make_deletion(TenantRecord tenant) {
+  if (!tenant.has_history_end()) {
+    tenant.clear_owner_password();
+    tenant.clear_admin_password();
+    tenant.clear_inherited_verifiers();
+  }
+  tenant.clear_abandoned_record();
+  tenant.clear_pending_successor();
+  Deletion deletion;
+  for (const auto& keeper : consensus::list_keepers(tenant.keepers()))
+    deletion.add_pending_keepers(keeper.id());
+  deletion.mutable_pending_keepers()->MergeFrom(tenant.keeper_change().removed_keepers());
+  deletion.set_has_objects(true);
+  deletion.set_state(catalog::get_initial_end_state(tenant));
+  *deletion.mutable_tenant() = std::move(tenant);
+  return deletion;
+}
+
+void mark_purged(Deletion& deletion) {
+  deletion.set_state(proto::TIMELINE_PURGED);
+  TenantRecord& record = *deletion.mutable_tenant();
+  record.clear_history_end();
+  record.clear_retention_seconds();
+  record.clear_owner_password();
+  record.clear_admin_password();
+  record.clear_inherited_verifiers();
+}
+
+bool is_expired(const TenantRecord& tenant, int64_t time_us) {
+  return tenant.state() == TenantRecord::ACTIVE && !tenant.is_protected() && tenant.expires_at_us() != 0 &&
+         tenant.expires_at_us() <= time_us;
+}
+
+std::vector<DeletionState> assess_retention(std::vector<Deletion> deletions,
+                                            const std::vector<catalog::TenantPtr>& tenants, int64_t time_us) {
+  std::ranges::stable_sort(
+      deletions, {}, [](const Deletion& deletion) { return deletion.tenant().former_timelines_size(); });
+
+  // By former timeline. A later record of a tenant replaces the entries of an earlier one.
+  std::map<uint64_t, uint64_t> retentions_seconds;
+  const auto apply_retention = [&](const TenantRecord& record) {
+    for (const uint64_t timeline : record.former_timelines())
+      retentions_seconds[timeline] = get_retention_seconds(record, time_us);
+  };
+  for (const Deletion& deletion : deletions) {
+    if (is_deleted_tenant(deletion.tenant())) apply_retention(deletion.tenant());
+  }
+  for (const catalog::TenantPtr& tenant : tenants) {
+    if (tenant->state() == TenantRecord::ACTIVE || is_deleted_tenant(*tenant)) apply_retention(*tenant);
+  }
+  std::vector<DeletionState> states;
+  for (Deletion& deletion : deletions) {
+    const TenantRecord& record = deletion.tenant();
+    const uint64_t retention_seconds =
+        retentions_seconds.try_emplace(record.timeline(), get_retention_seconds(record, time_us))
+            .first->second;
+    const std::chrono::microseconds age(std::max<int64_t>(time_us - record.history_end().time_us(), 0));
+    const bool is_retained = record.has_history_end() && std::cmp_less(age / 1s, retention_seconds);
+    states.push_back({std::move(deletion), is_retained});
+  }
+  return states;
+}
+
+std::vector<TenantRecord> select_deleted_tenants(const std::vector<DeletionState>& states) {
+  std::map<TenantId, const DeletionState*> last_states;
+  for (const DeletionState& state : states) {
+    if (is_deleted_tenant(state.deletion.tenant()) || state.is_retained)
+      last_states[get_tenant_id(state.deletion.tenant())] = &state;
+  }
+  std::vector<TenantRecord> tenants;
+  for (const auto& [id, state] : last_states) {
+    if (state->is_retained && is_deleted_tenant(state->deletion.tenant()))
+      tenants.push_back(state->deletion.tenant());
+  }
+  std::ranges::sort(tenants, {}, [](const TenantRecord& record) { return record.history_end().time_us(); });
+  return tenants;
+}
+
+StatusOr<TenantRecord> select_tenant_to_purge(const std::vector<DeletionState>& states,
+                                              const proto::DeleteTenantRequest& request) {
+  const std::string& name = request.name();
+  std::vector<TenantId> ids;
+  TenantRecord selected;
+  for (const TenantRecord& tenant : select_deleted_tenants(states)) {
+    if (tenant.name() != name) continue;
+    if (request.has_tenant_id() && get_tenant_id(tenant).value == request.tenant_id()) return tenant;
+    ids.push_back(get_tenant_id(tenant));
+    selected = tenant;
+  }
+  if (request.has_tenant_id())
+    return make_error(StatusCode::kNotFound, "tenant {:?} with id {} does not exist", name,
+                      TenantId(request.tenant_id()));
+  if (ids.empty()) return make_missing_tenant_error(name);
+  if (ids.size() > 1) {
+    return make_error(StatusCode::kFailedPrecondition,
+                      "{} deleted tenants have the name {:?}, so none was purged; select one with --id: {}",
+                      ids.size(), name, fmt::join(ids, ", "));
+  }
+  const bool is_name_reused = std::ranges::any_of(states, [&](const DeletionState& state) {
+    const TenantRecord& record = state.deletion.tenant();
+    return record.timeline() == selected.timeline() ? state.deletion.is_name_reused()
+                                                    : has_reused_name(record, selected);
+  });
+  if (!is_name_reused) return selected;
+  return make_error(
+      StatusCode::kNotFound,
+      "tenant {:?} does not exist; to purge an earlier deleted tenant of that name, pass --id {}", name,
+      ids.front());
+}
+
+std::vector<Deletion> list_unmarked_predecessors(const std::vector<DeletionState>& states,
+                                                 const TenantRecord& tenant) {
+  std::vector<Deletion> deletions;
+  for (const auto& [deletion, is_retained] : states) {
+    if (is_retained && !deletion.is_name_reused() && has_reused_name(tenant, deletion.tenant()))
+      deletions.push_back(deletion);
+  }
+  return deletions;
+}
+
+}  // namespace baton::controller

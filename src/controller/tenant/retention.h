@@ -1,0 +1,44 @@
+#pragma once
+
+#include "catalog/timeline_records.h"
+#include "protocol/controller.pb.h"
+
+/// Decides which ended timelines are retained, and which deleted tenant a name selects. Performs no I/O.
+namespace baton::controller {
+
+Status make_missing_tenant_error(const std::string& name);
+
+/// Returns a deletion of which no step is done.
+proto::Deletion make_deletion(proto::TenantRecord tenant);
+/// If a deletion ended the timeline, its former timelines expire too.
+void mark_purged(proto::Deletion& deletion);
+
+/// Returns whether `record` is of a tenant that was deleted or purged, as opposed to a failed creation.
+bool is_deleted_tenant(const proto::TenantRecord& record);
+/// Returns whether the tenant's automatic deletion is due.
+bool is_expired(const proto::TenantRecord& tenant, int64_t time_us);
+
+struct DeletionState {
+  proto::Deletion deletion;
+  /// Whether it has a history_end that is within the current retention of the tenant that the history is of.
+  bool is_retained = false;
+};
+
+/// In the result, a timeline precedes those that have it among their former_timelines.
+std::vector<DeletionState> assess_retention(std::vector<proto::Deletion> deletions,
+                                            const std::vector<catalog::TenantPtr>& tenants, int64_t time_us);
+
+/// Returns the last record of each deleted tenant that is within its retention, in the order of their
+/// deletion.
+std::vector<proto::TenantRecord> select_deleted_tenants(const std::vector<DeletionState>& states);
+
+/// Returns the last record of the only deleted tenant that `request` may select. Returns NotFound without
+/// one, and FailedPrecondition for several.
+StatusOr<proto::TenantRecord> select_tenant_to_purge(const std::vector<DeletionState>& states,
+                                                     const proto::DeleteTenantRequest& request);
+
+/// Returns the retained timelines of earlier tenants with the name of `tenant` that lack is_name_reused.
+std::vector<proto::Deletion> list_unmarked_predecessors(const std::vector<DeletionState>& states,
+                                                        const proto::TenantRecord& tenant);
+
+}  // namespace baton::controller

@@ -1,0 +1,1 @@
+baton_add_library(importer DEPENDS baton_catalog baton_sql_client nlohmann_json::nlohmann_json)

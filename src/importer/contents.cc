@@ -1,0 +1,218 @@
+#include "importer/contents.h"
+
+#include <fmt/ranges.h>
+
+#include "importer/schema.h"
+#include "sql_client/session.h"
+
+namespace baton::importer {
+namespace {
+
+/// Defines `generated_call`: each function outside of PostgreSQL that a stored generated column calls.
+constexpr std::string_view kGeneratedCalls = R"(
+  WITH RECURSIVE generated_call(table_id, column_number, column_name, function_xmin, is_user_defined) AS (
+    SELECT c.oid, attnum, attname, p.xmin,
+      NOT EXISTS (SELECT FROM pg_depend WHERE (classid, objid, deptype) = (p.tableoid, p.oid, 'e'))
+    FROM pg_attrdef JOIN pg_class c ON adrelid = c.oid JOIN pg_attribute a ON (attrelid, attnum) = (adrelid, adnum),
+      regexp_matches(adbin::text, ':(?:op)?funcid ([0-9]+)', 'g') AS match JOIN pg_proc p ON p.oid = (match)[1]::oid
+    WHERE relkind = 'r' AND relpersistence <> 't' AND to_jsonb(a) ->> 'attgenerated' = 's' AND p.oid >= 16384
+      AND NOT EXISTS (SELECT FROM pg_depend WHERE (classid, objid, deptype) = (c.tableoid, c.oid, 'e'))))";
+
+/// Follows kGeneratedCalls. Returns rows of a description, a table and a list of columns, as does
+/// kRewrittenTablesQuery.
+constexpr std::string_view kGeneratedColumnsQuery = R"(
+  SELECT DISTINCT pg_describe_object('pg_class'::regclass, table_id, column_number), table_id::regclass,
+    quote_ident(column_name)
+  FROM generated_call WHERE is_user_defined)";
+
+/// Follows kGeneratedCalls. A version covers the table's file and the xmin of each catalog row that defines
+/// its values, so it also differs after a schema change that was reverted. A table has no version if its
+/// values can depend on any object: through the body of a user-defined function, or a type whose text is an
+/// object's name.
+constexpr std::string_view kTableVersions = R"(,
+  used_type(table_id, type_id) AS (
+    SELECT oid, reltype FROM pg_class WHERE relkind = 'r' AND relpersistence <> 't' AND oid >= 16384
+    UNION SELECT table_id, part FROM used_type JOIN pg_type ON type_id = pg_type.oid, LATERAL (
+      VALUES (typbasetype), (typelem)
+      UNION ALL SELECT rngsubtype FROM pg_range r
+        WHERE typtype IN ('r', 'm') AND type_id IN (rngtypid, (to_jsonb(r) ->> 'rngmultitypid')::oid)
+      UNION ALL SELECT atttypid FROM pg_attribute WHERE attrelid = typrelid AND attnum > 0) AS parts(part)),
+  dependency(table_id, row_versions, is_untracked) AS (
+    SELECT table_id, concat(t.oid, ' ', t.xmin,
+        ARRAY(SELECT xmin FROM pg_attribute WHERE attrelid = typrelid AND attnum > 0 ORDER BY attnum),
+        ARRAY(SELECT xmin FROM pg_enum WHERE enumtypid = t.oid ORDER BY enumsortorder)),
+      t.oid < 16384 AND typname ~ '^(reg|aclitem$)'
+    FROM used_type JOIN pg_type t ON type_id = t.oid
+    UNION ALL SELECT table_id, function_xmin::text, is_user_defined FROM generated_call),
+  table_version(id, version) AS (
+    SELECT c.oid, relfilenode || ' ' || left(md5(c.xmin || ' ' || n.xmin || ' ' || all_row_versions), 16)
+    FROM (SELECT table_id, CASE WHEN NOT bool_or(is_untracked)
+                           THEN string_agg(row_versions, ' ' ORDER BY row_versions COLLATE "C") END
+          FROM dependency GROUP BY table_id) AS combined(table_id, all_row_versions)
+      JOIN pg_class c ON table_id = c.oid JOIN pg_namespace n ON relnamespace = n.oid))";
+
+/// Follows kTableVersions. $1 is the result of read_table_versions, and $2 the publication. A generated
+/// column that calls only functions of PostgreSQL follows from the other columns, the version and the locale.
+constexpr std::string_view kRewrittenTablesQuery = R"(
+  SELECT format('table %s', id::regclass), id::regclass, (
+    SELECT string_agg(quote_ident(attname), ', ') FROM pg_attribute a
+    WHERE attrelid = id AND attnum > 0 AND NOT attisdropped AND (coalesce(to_jsonb(a) ->> 'attgenerated', '') = ''
+      OR (attrelid, attnum) IN (SELECT table_id, column_number FROM generated_call)))
+  FROM table_version
+  WHERE (version IN (SELECT unnest($1::text[]))) IS NOT TRUE
+    AND id IN (SELECT format('%I.%I', schemaname, tablename)::regclass FROM pg_publication_tables WHERE pubname = $2))";
+
+/// Returns the next rows after the token $1 as an array, and their last token.
+constexpr const char* kTokenBatchQuery = R"(
+  SELECT array_agg(batch), max(token)
+  FROM (SELECT token, is_committed, resolved_at FROM baton.tokens WHERE token > $1 ORDER BY token LIMIT 10000) AS batch)";
+
+/// The two databases can have different encodings. PostgreSQL 12 changed the text of exact floating-point
+/// values.
+constexpr std::string_view kDigestQuery = R"(
+  SET extra_float_digits = {};
+  SELECT concat(count(*), ' ', sum(('x' || left(md5(convert_to(ROW({})::text,
+    CASE getdatabaseencoding() WHEN 'SQL_ASCII' THEN 'SQL_ASCII' ELSE 'UTF8' END)), 15))::bit(60)::bigint))
+  FROM ONLY {})";
+constexpr int kExactFloatsVersion = 120000;
+
+/// An empty `snapshot_name` takes a new snapshot.
+StatusOr<Session> open_snapshot_session(const std::string& url, const std::string& snapshot_name) {
+  ASSIGN_OR_RETURN(Session session, open_deparse_session(url));
+  std::string statements(kBeginSnapshot);
+  if (!snapshot_name.empty()) statements += fmt::format("; SET TRANSACTION SNAPSHOT '{}'", snapshot_name);
+  RETURN_IF_ERROR(run_statement(session.get(), statements).status());
+  return session;
+}
+
+StatusOr<std::vector<ContentDigest>> read_digests(PGconn* source, const std::string& columns_query,
+                                                  const std::vector<std::string>& parameters = {}) {
+  ASSIGN_OR_RETURN(const QueryResult rows, run_statement(source, columns_query, parameters));
+  const int extra_float_digits = PQserverVersion(source) >= kExactFloatsVersion ? 3 : 0;
+  std::vector<ContentDigest> digests;
+  for (int row = 0; row < PQntuples(rows.get()); ++row) {
+    ContentDigest& digest = digests.emplace_back();
+    digest.description = PQgetvalue(rows.get(), row, 0);
+    std::erase(digest.description, '"');
+    digest.query = fmt::format(kDigestQuery, extra_float_digits, PQgetvalue(rows.get(), row, 2),
+                               PQgetvalue(rows.get(), row, 1));
+    ASSIGN_OR_RETURN(digest.digest, run_query(source, digest.query));
+  }
+  return digests;
+}
+
+/// Returns the descriptions of the digests that differ in the tenant, separated by commas.
+StatusOr<std::string> find_differences(const std::string& tenant_url,
+                                       const std::vector<ContentDigest>& digests) {
+  if (digests.empty()) return "";
+  ASSIGN_OR_RETURN(const Session tenant, open_deparse_session(tenant_url));
+  std::vector<std::string> descriptions;
+  for (const ContentDigest& expected : digests) {
+    ASSIGN_OR_RETURN(const std::string digest, run_query(tenant.get(), expected.query));
+    if (digest != expected.digest) descriptions.push_back(expected.description);
+  }
+  return fmt::to_string(fmt::join(descriptions, ", "));
+}
+
+Status check_tokens_are_readable(PGconn* source) {
+  ASSIGN_OR_RETURN(
+      const std::string role_name,
+      run_query(source,
+                "SELECT quote_ident(current_user) WHERE NOT has_table_privilege('baton.tokens', 'SELECT')"));
+  if (!role_name.empty()) {
+    return make_error(
+        StatusCode::kFailedPrecondition,
+        "the role {0} of --from cannot read the source's transaction tokens, without which a retried "
+        "transaction would commit twice: use the URL of `tenant url --admin`, or run "
+        "GRANT SELECT ON baton.tokens TO {0} in the source",
+        role_name);
+  }
+  return OkStatus();
+}
+
+Status insert_tokens(PGconn* source, PGconn* tenant) {
+  for (std::string last_token;;) {
+    ASSIGN_OR_RETURN(const QueryResult batch, run_statement(source, kTokenBatchQuery, {last_token}));
+    if (PQgetisnull(batch.get(), 0, 0) == 1) return OkStatus();
+    // Every snapshot sees an aborted token's row, so it sees two if the token was purged and resolved again.
+    RETURN_IF_ERROR(
+        run_statement(
+            tenant,
+            "INSERT INTO baton.tokens SELECT * FROM unnest($1::baton.tokens[]) ON CONFLICT DO NOTHING",
+            {PQgetvalue(batch.get(), 0, 0)})
+            .status());
+    last_token = PQgetvalue(batch.get(), 0, 1);
+  }
+}
+
+}  // namespace
+
+StatusOr<bool> has_generated_function_columns(const std::string& source_url) {
+  ASSIGN_OR_RETURN(const std::string first_description,
+                   run_query(source_url, fmt::format("{} {}", kGeneratedCalls, kGeneratedColumnsQuery)));
+  return !first_description.empty();
+}
+
+StatusOr<std::vector<ContentDigest>> read_generated_digests(const std::string& source_url,
+                                                            const std::string& snapshot_name) {
+  ASSIGN_OR_RETURN(const Session source, open_snapshot_session(source_url, snapshot_name));
+  return read_digests(source.get(), fmt::format("{} {}", kGeneratedCalls, kGeneratedColumnsQuery));
+}
+
+Status check_generated_columns(const std::string& tenant_url, const std::vector<ContentDigest>& digests) {
+  ASSIGN_OR_RETURN(const std::string descriptions, find_differences(tenant_url, digests));
+  if (descriptions.empty()) return OkStatus();
+  return make_error(
+      StatusCode::kFailedPrecondition,
+      "the functions of these generated columns do not give the values that the source has stored: "
+      "{}. In the source, compute them again with an UPDATE of their inputs, or keep them with "
+      "ALTER TABLE ... DROP EXPRESSION",
+      descriptions);
+}
+
+StatusOr<std::string> read_table_versions(const std::string& source_url) {
+  return run_query(source_url,
+                   fmt::format("{} {} SELECT ARRAY(SELECT version FROM table_version WHERE version NOTNULL)",
+                               kGeneratedCalls, kTableVersions));
+}
+
+Status check_rewritten_tables(const ImportStream& stream) {
+  ASSIGN_OR_RETURN(const std::string table_versions, stream.read_initial_table_versions());
+  ASSIGN_OR_RETURN(const Session source, open_deparse_session(stream.source_url));
+  ASSIGN_OR_RETURN(const auto digests, read_digests(source.get(),
+                                                    fmt::format("{} {} {}", kGeneratedCalls, kTableVersions,
+                                                                kRewrittenTablesQuery),
+                                                    {table_versions, stream.slot_name}));
+  ASSIGN_OR_RETURN(const std::string descriptions, find_differences(stream.tenant_url, digests));
+  if (descriptions.empty()) return OkStatus();
+  return make_error(
+      StatusCode::kFailedPrecondition,
+      "a schema change in the source, or the function of a generated column, has given these tables other "
+      "rows than the tenant has: {}. Make the same change in the tenant, replicate the rows with an UPDATE "
+      "in "
+      "the source, or import the database again",
+      descriptions);
+}
+
+StatusOr<bool> has_token_table(const std::string& source_url) {
+  ASSIGN_OR_RETURN(const std::string name,
+                   run_query(source_url, "SELECT extname FROM pg_extension WHERE extname = 'baton'"));
+  return !name.empty();
+}
+
+Status copy_tokens(const std::string& source_url, const std::string& snapshot_name,
+                   const std::string& tenant_url) {
+  ASSIGN_OR_RETURN(const Session source, open_snapshot_session(source_url, snapshot_name));
+  ASSIGN_OR_RETURN(const Session tenant, open_deparse_session(tenant_url));
+  RETURN_IF_ERROR(run_statement(tenant.get(), "BEGIN; TRUNCATE baton.tokens").status());
+  // This needs no privilege on the table, so any role can import a database that has never had a token.
+  ASSIGN_OR_RETURN(const std::string size_bytes,
+                   run_query(source.get(), "SELECT pg_relation_size('baton.tokens')"));
+  if (size_bytes != "0") {
+    RETURN_IF_ERROR(check_tokens_are_readable(source.get()));
+    RETURN_IF_ERROR(add_context(insert_tokens(source.get(), tenant.get()), "cannot copy baton.tokens"));
+  }
+  return run_statement(tenant.get(), "COMMIT").status();
+}
+
+}  // namespace baton::importer

@@ -1,0 +1,48 @@
+#pragma once
+
+#include <array>
+#include <string>
+#include <vector>
+
+#include "importer/catalogs.h"
+
+namespace baton::importer {
+
+/// Statements for a new tenant's superuser. They reproduce what a dump of one database omits: roles and
+/// memberships, the database's owner and privileges, and the settings of both.
+struct RoleScripts {
+  std::string before_restore;
+  std::vector<std::string> after_restore;
+  /// The result of has_limited_default_role.
+  bool is_default_role_limited = false;
+};
+
+/// Fails if a role would get more rows or privileges in the tenant than it has in the source.
+Status check_no_escalation(PGconn* source);
+
+/// Returns whether the source uses an ordinary role with the name of a tenant's default role. Otherwise the
+/// import gives that role access to all data.
+StatusOr<bool> has_limited_default_role(PGconn* source);
+
+/// Includes check_no_escalation.
+StatusOr<RoleScripts> read_role_scripts(const std::string& source_url, const std::string& tenant_name);
+
+/// An import can store these parameters in the tenant's database, where the source has them from its server.
+inline constexpr std::array kInheritedParameters = {"timezone", "datestyle", "intervalstyle",
+                                                    "default_text_search_config"};
+inline constexpr const char* kSettingProperty = "value";
+
+struct RoleFilter {
+  /// Its attributes, memberships, privileges and settings are omitted. May be empty.
+  std::string ignored_role;
+  /// An array literal of the tenant's parameters. Privileges on others that are not custom ones are omitted.
+  std::string parameter_names;
+};
+
+/// Describes what RoleScripts copies, in the source or in the tenant.
+StatusOr<SchemaObjects> read_role_objects(PGconn* session, const RoleFilter& filter);
+
+/// Returns whether that function describes one of kInheritedParameters as `object_name`.
+bool is_inherited_setting(const std::string& object_name);
+
+}  // namespace baton::importer

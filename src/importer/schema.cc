@@ -1,0 +1,120 @@
+#include "importer/schema.h"
+
+#include <fmt/ranges.h>
+
+#include <future>
+
+namespace baton::importer {
+namespace {
+
+constexpr size_t kMaxReportedDifferenceCount = 100;
+
+/// Options and settings can contain passwords.
+bool is_printable(const std::string& property) {
+  return property != kDefinitionProperty && property != kSettingProperty &&
+         (property == "reloptions" || !property.ends_with("options"));
+}
+
+Status make_difference_error(std::vector<std::string> differences) {
+  const size_t count = differences.size();
+  if (count > kMaxReportedDifferenceCount) {
+    differences.resize(kMaxReportedDifferenceCount);
+    differences.push_back(fmt::format("and {} more", count - kMaxReportedDifferenceCount));
+  }
+  for (std::string& difference : differences) std::erase(difference, '"');
+  return make_error(StatusCode::kFailedPrecondition,
+                    "the tenant's schema or privileges differ from the source's, so make the same changes in "
+                    "both:\n  {}",
+                    fmt::to_string(fmt::join(differences, "\n  ")));
+}
+
+/// A subscription ignores the changes to a table that was created after it.
+Status check_subscribed_tables(const ImportStream& stream) {
+  ASSIGN_OR_RETURN(const std::string tables,
+                   run_query(stream.source_url,
+                             "SELECT coalesce(array_agg(format('%I.%I', schemaname, tablename)), '{}') "
+                             "FROM pg_publication_tables WHERE pubname = $1",
+                             {stream.slot_name}));
+  ASSIGN_OR_RETURN(
+      const std::string missing_tables,
+      run_query(stream.tenant_url,
+                "SELECT string_agg(name, ', ') FROM unnest($1::text[]) AS name WHERE NOT EXISTS ("
+                "SELECT FROM pg_subscription_rel WHERE srrelid = to_regclass(name) AND srsubstate = 'r')",
+                {tables}));
+  if (missing_tables.empty()) return OkStatus();
+  return make_error(StatusCode::kFailedPrecondition,
+                    "the tenant does not follow {}: run ALTER SUBSCRIPTION {} REFRESH PUBLICATION in it",
+                    missing_tables, kImportSubscription);
+}
+
+}  // namespace
+
+StatusOr<Session> open_deparse_session(const std::string& url) {
+  ASSIGN_OR_RETURN(Session session, open_session(url, kDumpApplicationName));
+  RETURN_IF_ERROR(
+      run_statement(session.get(), fmt::format("{} {}", kDeparseSettings, kNoTimeoutsQuery)).status());
+  return session;
+}
+
+Status SchemaComparison::check_schemas() {
+  RETURN_IF_ERROR(check_followable(stream_.source_url));
+  ASSIGN_OR_RETURN(const Session source, open_deparse_session(stream_.source_url));
+  ASSIGN_OR_RETURN(const Session tenant, open_deparse_session(stream_.tenant_url));
+  RETURN_IF_ERROR(check_no_escalation(source.get()));
+  // The source may have revoked everything from its role since the import.
+  ASSIGN_OR_RETURN(const bool was_limited, stream_.was_default_role_limited());
+  ASSIGN_OR_RETURN(const bool is_limited, has_limited_default_role(source.get()));
+  RoleFilter filter{.ignored_role = std::string(was_limited || is_limited ? "" : kOwnerRole)};
+  ASSIGN_OR_RETURN(filter.parameter_names,
+                   run_query(tenant.get(), "SELECT array_agg(lower(name)) FROM pg_settings"));
+  auto source_result = std::async(std::launch::async, [&] { return read_objects(source.get(), filter); });
+  ASSIGN_OR_RETURN(const SchemaObjects tenant_objects, read_objects(tenant.get(), filter));
+  ASSIGN_OR_RETURN(const SchemaObjects source_objects, source_result.get());
+
+  std::vector<std::string> differences;
+  for (const auto& [name, source_object] : source_objects) {
+    if (const auto entry = tenant_objects.find(name); entry == tenant_objects.end()) {
+      differences.push_back("only the source has " + name);
+    } else if (source_object.properties != entry->second.properties) {
+      RETURN_IF_ERROR(compare_properties(tenant.get(), name, source_object, entry->second, differences));
+    }
+  }
+  for (const auto& [name, tenant_object] : tenant_objects) {
+    if (!source_objects.contains(name) && !is_inherited_setting(name))
+      differences.push_back("only the tenant has " + name);
+  }
+  if (!differences.empty()) return make_difference_error(std::move(differences));
+  return check_subscribed_tables(stream_);
+}
+
+StatusOr<SchemaObjects> SchemaComparison::read_objects(PGconn* session, const RoleFilter& filter) const {
+  ASSIGN_OR_RETURN(SchemaObjects role_objects, read_role_objects(session, filter));
+  ASSIGN_OR_RETURN(SchemaObjects objects, reader_.read_objects(session, filter.ignored_role));
+  objects.merge(role_objects);
+  return objects;
+}
+
+Status SchemaComparison::compare_properties(PGconn* tenant, const std::string& name,
+                                            const SchemaObject& source_object,
+                                            const SchemaObject& tenant_object,
+                                            std::vector<std::string>& differences) {
+  std::map<std::string, std::pair<std::optional<std::string>, std::optional<std::string>>> value_pairs;
+  for (const auto& [property, value] : source_object.properties) value_pairs[property].first = value;
+  for (const auto& [property, value] : tenant_object.properties) value_pairs[property].second = value;
+  for (const auto& [property, values] : value_pairs) {
+    const auto& [source_value, tenant_value] = values;
+    if (source_value == tenant_value) continue;
+    if (property == kDefinitionProperty && source_value && tenant_value) {
+      ASSIGN_OR_RETURN(const bool is_equivalent,
+                       definitions_.is_equivalent(tenant, *source_value, tenant_object));
+      if (is_equivalent) continue;
+    }
+    differences.push_back(is_printable(property)
+                              ? fmt::format("{}: {} is {} in the source and {} in the tenant", name, property,
+                                            source_value.value_or("NULL"), tenant_value.value_or("NULL"))
+                              : fmt::format("{}: {} differs", name, property));
+  }
+  return OkStatus();
+}
+
+}  // namespace baton::importer

@@ -1,0 +1,40 @@
+#pragma once
+
+#include "importer/definitions.h"
+#include "importer/roles.h"
+#include "importer/stream.h"
+
+namespace baton::importer {
+
+/// These affect how names and constants are deparsed and parsed. Which names are keywords depends on the
+/// version.
+inline constexpr std::string_view kDeparseSettings =
+    "SET DateStyle = ISO; SET IntervalStyle = postgres; SET TimeZone = UTC; SET extra_float_digits = 3; "
+    "SET bytea_output = hex; SET standard_conforming_strings = on; SET check_function_bodies = off; "
+    "SET quote_all_identifiers = on;";
+
+/// Opens a session with kDeparseSettings and without timeouts.
+StatusOr<Session> open_deparse_session(const std::string& url);
+
+/// Compares the schemas, privileges, roles and settings of an import's source and tenant, in both directions.
+/// Logical replication omits their changes.
+class SchemaComparison {
+ public:
+  SchemaComparison(ImportStream stream, CatalogReader reader)
+      : stream_(std::move(stream)), reader_(std::move(reader)) {}
+
+  /// Fails, naming the differences.
+  Status check_schemas();
+
+ private:
+  StatusOr<SchemaObjects> read_objects(PGconn* session, const RoleFilter& filter) const;
+  /// Adds a line to `differences` for each property that differs.
+  Status compare_properties(PGconn* tenant, const std::string& name, const SchemaObject& source_object,
+                            const SchemaObject& tenant_object, std::vector<std::string>& differences);
+
+  ImportStream stream_;
+  CatalogReader reader_;
+  DefinitionComparison definitions_;
+};
+
+}  // namespace baton::importer

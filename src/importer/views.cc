@@ -1,0 +1,124 @@
+#include "importer/views.h"
+
+#include "sql_client/session.h"
+
+namespace baton::importer {
+namespace {
+
+constexpr const char* kViewsQuery =
+    "SELECT ARRAY(SELECT oid::regclass FROM pg_class WHERE relkind = 'm' AND relispopulated = $1)";
+
+/// Defines `input`, the recorded dependencies of an array of materialized views. Views can form a cycle.
+constexpr std::string_view kInputClause = R"(
+  WITH RECURSIVE input(view_id, catalog, id, depth) AS (
+    SELECT id, 'pg_class'::regclass::oid, id::oid, 0 FROM unnest($1::regclass[]) AS id
+    UNION SELECT view_id, refclassid, refobjid, depth + 1 FROM input, LATERAL (
+        SELECT tableoid, oid FROM pg_rewrite WHERE catalog = 'pg_class'::regclass AND ev_class = id AND ev_type = '1'
+        UNION ALL SELECT catalog, id WHERE catalog IN ('pg_proc'::regclass, 'pg_operator'::regclass)
+      ) AS body(body_catalog, body_id) JOIN pg_depend ON (classid, objid) = (body_catalog, body_id)
+      WHERE (refclassid, refobjid) <> (catalog, id) AND depth < 1000))";
+
+/// Follows kInputClause on the source.
+constexpr const char* kUnpopulatedInputQuery = R"(
+  SELECT coalesce(min(format('%s reads %s', view_id, id::regclass)), '') FROM input
+    JOIN pg_class c ON (c.tableoid, c.oid) = (catalog, id) WHERE NOT relispopulated)";
+
+/// Follows kInputClause on the tenant.
+/// Returns statements that set `views`, in which each follows its recorded dependencies, and `opaque_views`,
+/// which call a function whose body is a string and has no recorded dependencies.
+constexpr const char* kRefreshOrderQuery = R"(,
+  view AS (
+    SELECT view_id, max(depth) AS depth, count(lanname) > 0 AS is_opaque FROM input
+      LEFT JOIN pg_proc p ON (p.tableoid, p.oid) = (catalog, id) AND prosqlbody IS NULL
+      LEFT JOIN pg_language l ON prolang = l.oid AND lanname NOT IN ('c', 'internal')
+    GROUP BY view_id)
+  SELECT format('SET baton_import.views = %L; SET baton_import.opaque_views = %L',
+                ARRAY(SELECT view_id FROM view ORDER BY is_opaque, depth, view_id),
+                ARRAY(SELECT view_id FROM view WHERE is_opaque ORDER BY depth, view_id)))";
+
+/// All views are emptied first, so that a refresh which reads an outdated one fails and can be repeated
+/// later. Here and in kConvergeStatement, each refresh commits, because all their locks might not fit the
+/// lock table.
+constexpr const char* kRefreshStatement = R"(
+  DO $$ DECLARE
+    pending_ids regclass[] = current_setting('baton_import.views'); view_id regclass; failure_count int = 0;
+  BEGIN
+    FOREACH view_id IN ARRAY pending_ids LOOP
+      EXECUTE format('REFRESH MATERIALIZED VIEW %s WITH NO DATA', view_id);
+      COMMIT;
+    END LOOP;
+    WHILE cardinality(pending_ids) > 0 LOOP
+      view_id = pending_ids[1];
+      pending_ids = pending_ids[2:];
+      BEGIN
+        EXECUTE format('REFRESH MATERIALIZED VIEW %s', view_id);
+        failure_count = 0;
+      EXCEPTION WHEN OTHERS THEN
+        failure_count = failure_count + 1;
+        pending_ids = pending_ids || view_id;
+        IF failure_count >= cardinality(pending_ids) THEN RAISE; END IF;
+      END;
+      COMMIT;
+    END LOOP;
+  END $$)";
+
+/// A function can catch the error of an empty view, so the opaque views are refreshed until their digests are
+/// stable. Each pass corrects at least one more. With a volatile function, which changes a view in every
+/// pass, the number of views therefore bounds the passes.
+constexpr const char* kConvergeStatement = R"(
+  DO $$ DECLARE
+    opaque_ids regclass[] = current_setting('baton_import.opaque_views');
+    digest_query text = 'SELECT sum(hashtextextended(ROW(v.*)::text COLLATE "C", 0)) FROM %s AS v';
+    view_id regclass; changed_ids regclass[]; old_digest numeric; new_digest numeric;
+  BEGIN
+    FOR pass_number IN 1 .. cardinality(opaque_ids) LOOP
+      changed_ids = '{}';
+      FOREACH view_id IN ARRAY opaque_ids LOOP
+        EXECUTE format(digest_query, view_id) INTO old_digest;
+        EXECUTE format('REFRESH MATERIALIZED VIEW %s', view_id);
+        EXECUTE format(digest_query, view_id) INTO new_digest;
+        IF new_digest IS DISTINCT FROM old_digest THEN changed_ids = changed_ids || view_id; END IF;
+        COMMIT;
+      END LOOP;
+      EXIT WHEN changed_ids = '{}';
+    END LOOP;
+  END $$)";
+
+}  // namespace
+
+StatusOr<std::string> read_populated_views(const std::string& source_url) {
+  ASSIGN_OR_RETURN(std::string view_names, run_query(source_url, kViewsQuery, {"true"}));
+  ASSIGN_OR_RETURN(const std::string dependency,
+                   run_query(source_url, std::string(kInputClause) + kUnpopulatedInputQuery, {view_names}));
+  if (dependency.empty()) return view_names;
+  return make_error(StatusCode::kFailedPrecondition,
+                    "the materialized view {}, which is not populated; refresh the latter in the source, or "
+                    "the former WITH NO DATA",
+                    dependency);
+}
+
+Status clear_unpopulated_views(const std::string& source_url, const std::string& tenant_url) {
+  ASSIGN_OR_RETURN(const std::string view_names, run_query(source_url, kViewsQuery, {"false"}));
+  if (view_names == "{}") return OkStatus();
+  ASSIGN_OR_RETURN(const Session tenant, open_session(tenant_url));
+  ASSIGN_OR_RETURN(const QueryResult statements, run_statement(tenant.get(), R"(
+    SELECT format('REFRESH MATERIALIZED VIEW %s WITH NO DATA', oid::regclass)
+    FROM unnest($1::text[]) AS name JOIN pg_class ON oid = to_regclass(name) WHERE relispopulated)",
+                                                               {view_names}));
+  for (int row = 0; row < PQntuples(statements.get()); ++row)
+    RETURN_IF_ERROR(run_statement(tenant.get(), PQgetvalue(statements.get(), row, 0)).status());
+  return OkStatus();
+}
+
+Status refresh_materialized_views(const std::string& refresh_url, const std::string& view_names) {
+  ASSIGN_OR_RETURN(const Session session, open_session(refresh_url));
+  ASSIGN_OR_RETURN(const std::string settings,
+                   run_query(session.get(), std::string(kInputClause) + kRefreshOrderQuery, {view_names}));
+  for (const char* statement : {settings.c_str(), kRefreshStatement, kConvergeStatement}) {
+    RETURN_IF_ERROR(add_context(run_statement(session.get(), statement).status(),
+                                "cannot refresh the materialized views"));
+  }
+  return OkStatus();
+}
+
+}  // namespace baton::importer

@@ -1,0 +1,116 @@
+#include "importer/write_block.h"
+
+#include <thread>
+
+#include "common/crypto.h"
+#include "sql_client/session.h"
+
+namespace baton::importer {
+namespace {
+
+/// The parameter baton_import.cutover has the id of a cutover or the word "committed", and the original
+/// CONNECTION LIMIT and default_transaction_read_only. It is void if somebody has reopened the database.
+constexpr std::string_view kStateQuery = R"(
+  SELECT datname, owner, concat(connection_limit, ',', read_only) AS original,
+    format('ALTER DATABASE %I RESET baton_import.cutover; ALTER DATABASE %1$I RESET baton_import.slot; '
+           'ALTER DATABASE %1$I CONNECTION LIMIT %2$s; '
+           'ALTER DATABASE %1$I SET default_transaction_read_only = %3$s',
+           datname, connection_limit, coalesce(quote_literal(nullif(read_only, '')), 'DEFAULT')) AS undo
+  FROM pg_database d,
+    LATERAL (SELECT max(value) FILTER (WHERE name = 'baton_import.cutover' AND datconnlimit = 0),
+                    max(value) FILTER (WHERE name = 'default_transaction_read_only')
+             FROM pg_db_role_setting, unnest(setconfig) AS setting,
+               split_part(setting, '=', 1) AS name, split_part(setting, '=', 2) AS value
+             WHERE setdatabase = d.oid AND setrole = 0) AS stored(record, current_read_only),
+    LATERAL (SELECT split_part(record, ',', 1), coalesce(split_part(record, ',', 2)::int, datconnlimit),
+                    coalesce(split_part(record, ',', 3), current_read_only))
+      AS parsed(owner, connection_limit, read_only)
+  WHERE datname = current_database())";
+
+/// A session can override default_transaction_read_only, so ordinary roles are also kept out.
+constexpr std::string_view kBegin = R"(
+  IF state.owner IS DISTINCT FROM 'committed' THEN
+    EXECUTE format('ALTER DATABASE %I RESET baton_import.slot', state.datname);
+  END IF;
+  EXECUTE format('ALTER DATABASE %I SET baton_import.cutover = %L', state.datname,
+                 CASE state.owner WHEN 'committed' THEN state.owner ELSE cutover_id END || ',' || state.original);
+  EXECUTE format('ALTER DATABASE %I SET default_transaction_read_only = on', state.datname);
+  EXECUTE format('ALTER DATABASE %I CONNECTION LIMIT 0', state.datname);)";
+
+constexpr std::string_view kCommit = R"(
+  IF coalesce(state.owner, '') NOT IN (cutover_id, 'committed') THEN
+    RAISE 'another cutover or a user has changed the settings of the source';
+  END IF;
+  EXECUTE format('ALTER DATABASE %I SET baton_import.cutover = %L', state.datname,
+                 'committed,' || state.original);
+  EXECUTE format('ALTER DATABASE %I SET baton_import.slot = %L', state.datname, '{}');)";
+
+constexpr std::string_view kUndo = R"(
+  IF state.owner <> cutover_id THEN RAISE 'another cutover is running, or has copied all data'; END IF;
+  IF state.owner = cutover_id THEN EXECUTE state.undo; END IF;)";
+
+constexpr std::string_view kRemoveRecord =
+    "EXECUTE format('ALTER DATABASE %I RESET baton_import.cutover', state.datname);";
+
+}  // namespace
+
+WriteBlock::WriteBlock(std::string source_url)
+    : source_url_(std::move(source_url)), cutover_id_(encode_hex(generate_random_bytes(8))) {}
+
+StatusOr<std::string> WriteBlock::read_undo_statements() const {
+  return run_query(source_url_, fmt::format("SELECT undo FROM ({}) AS state", kStateQuery));
+}
+
+Status WriteBlock::begin(TimePoint deadline) const {
+  RETURN_IF_ERROR(run_with_state(kBegin));
+  ASSIGN_OR_RETURN(const std::string block_time, run_query(source_url_, "SELECT extract(epoch FROM now())"));
+  // A starting session reads its settings before it appears in pg_stat_activity, so two checks must agree.
+  for (int empty_check_count = 0; empty_check_count < 2; std::this_thread::sleep_for(50ms)) {
+    ASSIGN_OR_RETURN(const std::string session_count,
+                     run_query(source_url_,
+                               "SELECT count(pg_terminate_backend(pid)) FROM pg_stat_activity "
+                               "WHERE datname = current_database() AND backend_type = 'client backend' "
+                               "AND extract(epoch FROM backend_start) < $1 AND pid <> pg_backend_pid()",
+                               {block_time}));
+    if (session_count != "0" && Clock::now() >= deadline)
+      return make_error(StatusCode::kDeadlineExceeded, "{} sessions of the source have not ended",
+                        session_count);
+    empty_check_count = session_count == "0" ? empty_check_count + 1 : 0;
+  }
+  ASSIGN_OR_RETURN(const std::string prepared_names,
+                   run_query(source_url_,
+                             "SELECT string_agg(quote_literal(gid), ', ') FROM pg_prepared_xacts "
+                             "WHERE database = current_database()"));
+  if (prepared_names.empty()) return OkStatus();
+  return make_error(StatusCode::kFailedPrecondition, "the source has prepared transactions: {}",
+                    prepared_names);
+}
+
+Status WriteBlock::commit(std::string_view slot_name) const {
+  return run_with_state(fmt::format(kCommit, slot_name));
+}
+
+StatusOr<bool> WriteBlock::is_committed(const std::string& slot_name) const {
+  ASSIGN_OR_RETURN(const std::string result, run_query(source_url_, R"(
+    SELECT 'baton_import.slot=' || $1 = ANY (setconfig) FROM pg_db_role_setting JOIN pg_database ON setdatabase = oid
+    WHERE datname = current_database() AND setrole = 0 AND datconnlimit = 0)",
+                                                       {slot_name}));
+  return result == "t";
+}
+
+Status WriteBlock::undo() const { return run_with_state(kUndo); }
+
+Status WriteBlock::remove_record() const { return run_with_state(kRemoveRecord); }
+
+Status WriteBlock::run_with_state(std::string_view statements) const {
+  // The lock serializes cutovers. The commit must survive a crash of the source.
+  return run_query(source_url_,
+                   fmt::format("DO $$ DECLARE state record; cutover_id text = '{}'; BEGIN "
+                               "PERFORM pg_advisory_xact_lock(hashtext('baton_import.cutover')); "
+                               "SET LOCAL synchronous_commit = local; "
+                               "SELECT * INTO state FROM ({}) AS state; {} END $$",
+                               cutover_id_, kStateQuery, statements))
+      .status();
+}
+
+}  // namespace baton::importer

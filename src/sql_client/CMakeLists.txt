@@ -1,0 +1,1 @@
+baton_add_library(sql_client DEPENDS baton_common libpq)

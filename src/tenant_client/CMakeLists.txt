@@ -1,0 +1,1 @@
+baton_add_library(tenant_client DEPENDS baton_catalog baton_consensus baton_log_client nlohmann_json::nlohmann_json)

@@ -1,0 +1,36 @@
+#include "backup/wal_batch.h"
+#include "common/checksum.h"
+#include "common/file.h"
+#include "targets.h"
+
+namespace baton::fuzz {
+namespace {
+
+constexpr std::string_view kWal = "0123456789";
+
+/// The input is the header's protobuf message.
+bool parse_backup_batch(std::string_view input) {
+  proto::WalBatchHeader header;
+  if (!header.ParseFromArray(input.data(), static_cast<int>(input.size()))) return false;
+  const std::string stored_header = encode_stored_message(header);
+  const auto chunks = backup::parse_batch(stored_header + std::string(kWal), stored_header.size());
+  BATON_CHECK(chunks.ok());
+  for (const backup::WalChunk& chunk : *chunks)
+    BATON_CHECK(kWal.find(chunk.wal) != std::string_view::npos && chunk.wal.size() <= chunk.end.lsn());
+  return !chunks->empty();
+}
+
+std::vector<std::string> make_backup_batches() {
+  proto::WalBatchHeader header;
+  proto::WalBatchHeader::Chunk& chunk = *header.add_chunks();
+  chunk.mutable_end()->set_lsn(kWal.size());
+  chunk.set_size_bytes(kWal.size());
+  chunk.set_crc(compute_crc32c(kWal));
+  return {header.SerializeAsString()};
+}
+
+}  // namespace
+
+const Target kBackupBatchTarget = {parse_backup_batch, make_backup_batches};
+
+}  // namespace baton::fuzz

@@ -1,0 +1,76 @@
+"""What keepers may conclude from an etcd that was restored from an older copy."""
+
+import contextlib
+import shutil
+
+import psutil
+import psycopg
+
+from support.items import list_items, run_sql
+from support.keeper_certificates import wait_for_certificate, wait_until_keeper_awaits
+from support.processes import freeze_tree, kill_trees, list_process_tree, resume_processes
+from support.restored_machines import copy_disks, restore_disks, start_nodes, wait_for_keepers
+from support.waiting import wait_until
+
+CRASHED_NODE_IDS = ["etcd-1", "keeper-2", "pageserver-1", "pageserver-2", "agent-1", "agent-2"]
+
+
+def list_pids(cluster, node_ids):
+    return [node["pid"] for node in cluster.get_status()["nodes"] if node["id"] in node_ids]
+
+
+def list_client_addresses(pids, server_address):
+    """Returns the local addresses of the connections from the process trees of `pids` to `server_address`."""
+    connections = []
+    for pid in pids:
+        for process in list_process_tree(pid):
+            with contextlib.suppress(psutil.NoSuchProcess):
+                connections += process.connections("tcp4")
+    return {entry.laddr for entry in connections if ":".join(map(str, entry.raddr)) == server_address}
+
+
+def try_insert_item(url, item):
+    with contextlib.suppress(psycopg.OperationalError):
+        run_sql(url, f"INSERT INTO item VALUES ({item}) ON CONFLICT DO NOTHING")
+        return True
+
+
+def try_list_items(url):
+    with contextlib.suppress(psycopg.OperationalError):
+        return list_items(url)
+
+
+def test_older_copy_of_etcd_does_not_reopen_a_released_exclusion(new_cluster, tmp_path):
+    cluster = new_cluster
+    # Item 2 stays out of layer files and object storage, however long the set-up takes.
+    cluster.start(node_options={"pageserver.seal_interval": "1h", "keeper.upload_age": "1h"})
+    url = cluster.get_url()
+    run_sql(url, "CREATE TABLE item (id int PRIMARY KEY); INSERT INTO item VALUES (1)")
+    wait_for_keepers(cluster, cluster.get_tenant()["timeline"])
+    cluster.kill_node("keeper-1")
+    wait_for_certificate(cluster, "keeper-3", excluded_id="keeper-1")
+    cluster.kill_node("etcd-1")
+    copy_disks(cluster, ["etcd-1"], tmp_path)
+    cluster.start_node("etcd-1")
+
+    certifier, crashed_pids = cluster.get_node("keeper-3"), list_pids(cluster, CRASHED_NODE_IDS)
+    sender_pids = list_pids(cluster, ["keeper-2"]) + [cluster.wait_for_primary()["primary"]["pid"]]
+    frozen_processes = freeze_tree(certifier["pid"])
+    try:
+        # The socket buffers of these connections would deliver the release and item 2 after SIGCONT.
+        client_addresses = list_client_addresses(sender_pids, certifier["address"])
+        wait_until(
+            lambda: client_addresses.isdisjoint(list_client_addresses(sender_pids, certifier["address"])),
+            "the timeout of the connections to keeper-3",
+        )
+        cluster.start_node("keeper-1")
+        wait_until(lambda: try_insert_item(url, 2), "a commit on keeper-1 and keeper-2")
+        kill_trees(crashed_pids + list_pids(cluster, ["keeper-1"]))
+        shutil.rmtree(cluster.directory / "data/keeper-2")
+        restore_disks(cluster, ["etcd-1"], tmp_path)
+    finally:
+        resume_processes(frozen_processes)
+    start_nodes(cluster, CRASHED_NODE_IDS)
+    wait_until_keeper_awaits(cluster, "keeper-2", "keeper-1")  # Only keeper-1 has item 2.
+    cluster.start_node("keeper-1")
+    assert wait_until(lambda: try_list_items(url), "a read after the start of keeper-1") == [1, 2]

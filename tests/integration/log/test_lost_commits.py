@@ -1,0 +1,186 @@
+"""Generated work runs while no WAL is flushed. After a crash, each released reply must match the surviving data.
+
+BATON_LOST_COMMIT_SEED_COUNT selects a longer run.
+"""
+
+import contextlib
+import itertools
+import os
+import random
+import re
+import time
+
+import psycopg
+import pytest
+
+from support.computes import stall_log
+from support.libpq_requests import has_result, read_result, send_query
+from support.processes import kill_tree
+from support.storage import get_value
+
+SEED_COUNT = int(os.environ.get("BATON_LOST_COMMIT_SEED_COUNT", 2))
+# The next step starts after this many seconds without progress, because a statement may wait for the flush.
+STEP_TIMEOUT = 1
+# An index, and a condition on it that selects the ids 151 to 154.
+INDEXES = [
+    ("btree (number)", "number BETWEEN 151 AND 154"),
+    ("hash (number)", "number = 152"),
+    ("gist (location)", "location <@ box '(151,0),(154,0)'"),
+    ("spgist (location)", "location <@ box '(151,0),(154,0)'"),
+    ("gin (tags)", "tags && '{151,152,153,154}'"),
+    ("gin (tags) WITH (fastupdate = off)", "tags && '{151,152,153,154}'"),
+    ("brin (number) WITH (pages_per_range = 1)", "number BETWEEN 151 AND 154"),
+    ("bloom (number)", "number = 152"),
+]
+KEY_CONDITION = "id BETWEEN 151 AND 154"
+INSERT = "INSERT INTO $table SELECT id, id, point(id, 0), ARRAY[id], 0 FROM generate_series({}) AS id"
+# The commits of these are lost.
+CHANGES = [
+    INSERT.format("153, 153"),
+    "DELETE FROM $table WHERE id = 152",
+    "DELETE FROM $table WHERE id > 100",
+    "DELETE FROM $table WHERE id = 156",
+    "UPDATE $table SET value = 1 WHERE id = 152",
+    "UPDATE $table SET id = -id, number = -id, location = point(-id, 0), tags = '{}' WHERE id = 152",
+    "SELECT FROM $table WHERE id = 152 FOR SHARE; SAVEPOINT nested; DELETE FROM $table WHERE id = 152",
+]
+PRUNE = "VACUUM (INDEX_CLEANUP off, TRUNCATE off) $table"
+VACUUM = "VACUUM (INDEX_CLEANUP on, TRUNCATE off, PARALLEL 0) $table"
+FREEZE = "VACUUM (FREEZE, INDEX_CLEANUP off, TRUNCATE off) $table"
+# This advances a page's LSN without observing the lost commit, after which plain PostgreSQL sets hint bits.
+LOCK_NEIGHBORS = "BEGIN; SET LOCAL enable_indexscan = on; SELECT FROM $table WHERE id IN (150, 400) FOR SHARE; ROLLBACK"
+CLEANUPS = [
+    LOCK_NEIGHBORS,
+    PRUNE,
+    VACUUM,
+    FREEZE,
+    "VACUUM (INDEX_CLEANUP on, TRUNCATE off, PARALLEL 2) $table",
+    "SELECT count(*) FROM $table",
+    f"BEGIN; {INSERT.format('-1000, -300')}; ROLLBACK",
+    "BEGIN; UPDATE $table SET number = number + 1000; ROLLBACK",
+]
+# These wait for the flush, or make later reads do so.
+BLOCKING_STATEMENTS = [
+    "VACUUM (INDEX_CLEANUP on, TRUNCATE on) $table",
+    "VACUUM FULL $table",
+    "ANALYZE $table",
+    "REINDEX TABLE $table",
+    "CREATE INDEX ON $table (id, value)",
+    "ALTER TABLE $table ALTER value TYPE bigint",
+    """SELECT count(pg_buffercache_evict(bufferid)) >= 0 FROM pg_buffercache
+       WHERE relfilenode IN (pg_relation_filenode('$table'), pg_relation_filenode('$table_pkey'))""",
+]
+# Each of these runs with the named kind of scan.
+BASIC_READS = [
+    ("seqscan", "SELECT count(*), sum(value) FROM $table WHERE {}"),
+    ("indexscan", "SELECT count(*), sum(value) FROM $table WHERE {}"),
+    ("indexscan", "SELECT count(*) FROM $table WHERE {}"),
+]
+OTHER_READS = [
+    "SELECT id, value FROM $table WHERE {} ORDER BY id",
+    "SELECT id, value FROM $table WHERE {} ORDER BY id FOR KEY SHARE",
+    "UPDATE $table SET value = 2 WHERE value = 0 AND {}",
+    "DELETE FROM $table WHERE value = 0 AND {}",
+    INSERT.format("152, 153") + " ON CONFLICT DO NOTHING",
+    "DECLARE result CURSOR FOR SELECT count(*), sum(value) FROM $table WHERE {}; FETCH ALL result",
+    "SET LOCAL debug_parallel_query = on; SELECT count(*), sum(value) FROM $table WHERE {}",
+]
+ISOLATION_LEVELS = ["READ COMMITTED"] * 5 + ["REPEATABLE READ"] * 4 + ["SERIALIZABLE"]
+
+
+def generate_reads(generator, index_condition):
+    reads = [(scan, query.format(KEY_CONDITION)) for scan, query in BASIC_READS]
+    reads.append((generator.choice(["indexscan", "bitmapscan"]), generator.choice(OTHER_READS).format(index_condition)))
+    return [
+        f"BEGIN ISOLATION LEVEL {generator.choice(ISOLATION_LEVELS)}; SET LOCAL enable_{scan} = on; {query}; ROLLBACK"
+        for scan, query in reads
+    ]
+
+
+def generate_scenarios(generator):
+    """Yields each table's index, its lost change and its steps, which are lists of concurrent statements."""
+    for change, cleanups in itertools.product(CHANGES, [[LOCK_NEIGHBORS], [PRUNE], [VACUUM], [FREEZE, FREEZE], None]):
+        index, index_condition = generator.choice(INDEXES)
+        if cleanups is None:
+            cleanups = generator.choices(CLEANUPS, k=3)
+        steps = [cleanups[step_index : step_index + 1] for step_index in range(3)]
+        # The first reads leave hints for the second.
+        steps += [generate_reads(generator, index_condition)] * 2
+        if generator.random() < 0.25:
+            steps += [[generator.choice(BLOCKING_STATEMENTS)], generate_reads(generator, index_condition)]
+        yield index, change, steps
+
+
+def wait_for_statements(cluster, markers):
+    """Replies are held, so only the compute's log shows that a statement has finished."""
+    deadline = time.monotonic() + STEP_TIMEOUT
+    while markers and time.monotonic() < deadline:
+        time.sleep(0.05)
+        log = "".join(path.read_text(errors="replace") for path in cluster.list_compute_log_paths())
+        if finished_markers := markers & set(re.findall(r"/\* \d+:\d+ \*/", log)):
+            markers, deadline = markers - finished_markers, time.monotonic() + STEP_TIMEOUT
+
+
+def read_reply(connection):
+    return [
+        (
+            result.command_status or result.error_message,
+            [[result.get_value(row, column) for column in range(result.nfields)] for row in range(result.ntuples)],
+        )
+        for result in iter(lambda: read_result(connection), None)
+    ]
+
+
+@pytest.mark.parametrize("seed", range(SEED_COUNT))
+def test_released_replies_agree_with_the_surviving_history(shared_cluster, seed):
+    url = shared_cluster.get_url(admin=True)
+    options = "-c log_min_duration_statement=0 -c jit=off -c min_parallel_index_scan_size=0"
+    options += " -c enable_seqscan=off -c enable_indexscan=off -c enable_bitmapscan=off"
+    with contextlib.ExitStack() as stack:
+
+        def connect():
+            return stack.enter_context(contextlib.closing(psycopg.connect(url, autocommit=True, options=options)))
+
+        client, writers, requests_by_step = connect(), [], {}
+        for extension in ("bloom", "pg_buffercache", "pg_prewarm"):
+            client.execute(f"CREATE EXTENSION IF NOT EXISTS {extension}")
+        markers = (f"/* {seed}:{number} */" for number in itertools.count())
+        for table_index, (index, change, steps) in enumerate(generate_scenarios(random.Random(seed))):
+            table = f"items_{seed}_{table_index}"
+            definition = f"""CREATE TABLE $table (id int PRIMARY KEY, number int, location point, tags int[], value int)
+                               WITH (autovacuum_enabled = off, fillfactor = 70);
+                             {INSERT.format('2, 400, 2')}; CREATE INDEX ON $table USING {index}"""
+            client.execute(definition.replace("$table", table))
+            writers.append((connect(), next(markers), change.replace("$table", table)))
+            for step_index, statements in enumerate(steps):
+                requests_by_step.setdefault(step_index, []).extend(
+                    (connect(), next(markers), statement.replace("$table", table)) for statement in statements
+                )
+            # An index build bypasses shared buffers, and a later read of its pages could wait for the flush.
+            client.execute(f"SELECT pg_prewarm(indexrelid) FROM pg_index WHERE indrelid = '{table}'::regclass")
+        for writer, _, change in writers:
+            writer.execute(f"BEGIN; {change}")
+        xids = [get_value(writer, "SELECT pg_current_xact_id()") for writer, _, _ in writers]
+        term = get_value(client, "SELECT baton.get_term()")
+
+        with stall_log(shared_cluster) as postmaster_pid:
+            for requests in [[(writer, marker, "COMMIT") for writer, marker, _ in writers], *requests_by_step.values()]:
+                for connection, marker, statement in requests:
+                    send_query(connection, f"{marker} {statement}")
+                wait_for_statements(shared_cluster, {marker for _, marker, _ in requests})
+            released_replies = [
+                (statement, read_reply(connection))
+                for connection, _, statement in itertools.chain(*requests_by_step.values())
+                if has_result(connection, 0)
+            ]
+            kill_tree(postmaster_pid)
+            # The next primary need not repeat the held requests.
+            stack.close()
+
+        shared_cluster.wait_for_primary(above_term=term)
+        client = connect()
+        assert {get_value(client, f"SELECT pg_xact_status('{xid}')") for xid in xids} == {"aborted"}
+        assert released_replies, "no reply was released, so the run checks nothing"
+        for statement, reply in released_replies:
+            send_query(client, statement)
+            assert reply == read_reply(client), statement

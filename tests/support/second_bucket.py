@@ -1,0 +1,48 @@
+"""A second bucket for `baton backup`."""
+
+import json
+import shutil
+
+from support.cluster import Cluster
+from support.processes import kill_trees
+
+
+def read_bucket_settings(cluster):
+    lines = (cluster.directory / "nodes/keeper-1.toml").read_text().splitlines(keepends=True)
+    authority_path = cluster.directory / "authority.crt"
+    authority_path.write_text(cluster.run("monitoring", "authority").stdout)
+    lines.append(f'object_store.ca_file = "{authority_path}"\n')
+    return "".join(line for line in lines if line.startswith("object_store."))
+
+
+def destroy_site(cluster):
+    """Kills every node at the same moment, and deletes their disks, the bucket and the secret."""
+    kill_trees([node["pid"] for node in cluster.get_status()["nodes"] if node["pid"]])
+    shutil.rmtree(cluster.directory)
+
+
+def start_empty_site(cluster, node_options=None):
+    cluster.host = Cluster(cluster.directory).host
+    cluster.start(node_options=node_options)
+    cluster.run("tenant", "delete", "main")
+
+
+class SecondBucket(Cluster):
+    """The blob service of a further local cluster."""
+
+    def start(self):
+        super().start("--keepers=1", "--pageservers=1", "--agents=1")
+        self.settings_path = self.directory / "backup.toml"
+        self.settings_path.write_text(read_bucket_settings(self))
+
+    def run_backup(self, cluster, command, *flags, **options):
+        bucket_flag = "--to" if command == "create" else "--from"
+        return cluster.run("backup", command, bucket_flag, self.settings_path, "--json", *flags, **options)
+
+    def read_report(self, cluster, command, *flags):
+        return json.loads(self.run_backup(cluster, command, *flags).stdout)
+
+    def recover_site(self, cluster, node_options=None):
+        destroy_site(cluster)
+        start_empty_site(cluster, node_options)
+        return self.read_report(cluster, "restore", "--accept-data-loss")
