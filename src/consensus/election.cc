@@ -103,8 +103,10 @@ proto::AttachRequest Election::make_attach_request(const std::string& agent_id) 
   term_start.set_term(request_.term());
   term_start.set_nonce(request_.nonce());
   term_start.set_start_lsn(donor->flush_lsn());
+  // Only the terms show whether a restored log has the same WAL that is not archived yet.
   if (attach.history_size() > 2 * retained_term_count_)
-    compact_history(*attach.mutable_history(), Lsn(donor->commit_lsn()), retained_term_count_);
+    compact_history(*attach.mutable_history(), Lsn(std::min(donor->commit_lsn(), donor->uploaded_lsn())),
+                    retained_term_count_);
   attach.mutable_writer()->set_term(request_.term());
   attach.mutable_writer()->set_phase(proto::Writer::STARTING);
   attach.mutable_writer()->set_agent_id(agent_id);

@@ -175,6 +175,7 @@ Task<StatusOr<LogReader::Chunk>> LogReader::read_from_keepers(Lsn lsn, Duration 
   request.set_start_lsn(lsn.value);
   request.set_wait_ms(to_milliseconds(wait));
   if (lsn == end_lsn_) request.set_previous_term(end_term_);
+  request.set_requests_history(!has_read_history_);
   request.set_is_local_only(archive_.has_value());
 
   Status error = make_error(StatusCode::kUnavailable, "timeline {} has no keepers", timeline_);
@@ -197,9 +198,14 @@ Task<StatusOr<LogReader::Chunk>> LogReader::read_from_keepers(Lsn lsn, Duration 
       } else {
         end_lsn_ = lsn + response->payload.size();
         end_term_ = response->message.end_term();
+        has_read_history_ = true;
       }
-      co_return Chunk{std::move(response->payload), commit_lsn_, response->message.background_rate_bytes(),
-                      Term(response->message.end_term()), response->message.end_nonce()};
+      co_return Chunk{std::move(response->payload),
+                      commit_lsn_,
+                      response->message.background_rate_bytes(),
+                      Term(response->message.end_term()),
+                      response->message.end_nonce(),
+                      response->message.history()};
     }
     error = response.status();
     if (absl::IsAborted(error)) co_return error;

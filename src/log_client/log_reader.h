@@ -38,6 +38,8 @@ class LogReader {
     /// The term that wrote the last byte of `wal`; 0 if it is not known, as for WAL from object storage.
     Term end_term{};
     uint64_t end_nonce = 0;
+    /// The terms up to end_term. Empty if an earlier chunk had them.
+    google::protobuf::RepeatedPtrField<proto::TermStart> history{};
   };
 
   /// Object storage is read on `blocking_executor`. Keepers in `zone` are tried first. Without `archive`
@@ -92,6 +94,7 @@ class LogReader {
   /// The end of the last WAL from a keeper, and the term that wrote it.
   Lsn end_lsn_;
   uint64_t end_term_ = 0;
+  bool has_read_history_ = false;
 };
 
 }  // namespace baton::log_client

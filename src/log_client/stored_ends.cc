@@ -7,31 +7,31 @@
 namespace baton::log_client {
 namespace {
 
-constexpr int kMaxEarlierPositionCount = 32;
-
 /// An election may replace WAL beyond `commit_lsn`, so only the WAL up to it can contradict `end`.
 bool contradicts_end(const proto::LogState& log, Lsn commit_lsn, const proto::CommittedPosition& end) {
   if (Lsn(end.lsn()) <= commit_lsn) return !contains_end(log, end);
   if (end.term() == 0 || commit_lsn <= Lsn(log.start_lsn())) return false;
   const proto::TermStart& entry = consensus::find_end_term(log.history(), commit_lsn);
+  // A history forgets only terms whose WAL is archived, and the keeper compares that WAL itself.
+  if (const proto::TermStart& stored = consensus::find_end_term(end.history(), commit_lsn);
+      stored.term() != 0 && entry.term() != 0)
+    return entry.term() != stored.term() || entry.nonce() != stored.nonce();
   return entry.term() > end.term() || (entry.term() == end.term() && entry.nonce() != end.nonce());
 }
 
 }  // namespace
 
 void advance_position(proto::CommittedPosition& position, const proto::CommittedPosition& next) {
-  if (next.term() == 0 || next.lsn() <= position.lsn()) return;
-  if (!next.earlier_positions().empty()) {
-    position = next;
-    return;
-  }
-  if (next.term() == position.term()) return position.set_lsn(next.lsn());
-  google::protobuf::RepeatedPtrField<proto::CommittedPosition> earlier;
-  earlier.Swap(position.mutable_earlier_positions());
-  if (position.term() != 0) *earlier.Add() = position;
-  *earlier.Add() = position = next;
-  earlier.DeleteSubrange(0, std::max(earlier.size() - kMaxEarlierPositionCount, 0));
-  earlier.Swap(position.mutable_earlier_positions());
+  if (next.term() == 0) return;
+  // Data of earlier releases has no history.
+  if (!next.history().empty() &&
+      (next.lsn() > position.lsn() || (position.history().empty() && next.term() == position.term())))
+    *position.mutable_history() = next.history();
+  if (next.lsn() <= position.lsn()) return;
+  if (next.history().empty() && next.term() != position.term()) position.clear_history();
+  position.set_lsn(next.lsn());
+  position.set_term(next.term());
+  position.set_nonce(next.nonce());
 }
 
 bool contains_end(const proto::LogState& log, const proto::CommittedPosition& end) {
@@ -60,15 +60,11 @@ Verdict compare_with_stores(const proto::LogState& log, const AwaitedNodes& stor
 std::optional<Lsn> find_fork_with_stores(const proto::LogState& log, const StoreReports& reports) {
   const Lsn commit_lsn(std::min(log.commit_lsn(), log.flush_lsn()));
   std::optional<Lsn> fork_lsn;
-  const auto compare_end = [&](const proto::CommittedPosition& end) {
-    if (!contradicts_end(log, commit_lsn, end)) return;
-    fork_lsn = std::min(fork_lsn.value_or(consensus::kMaxLsn),
-                        estimate_fork_lsn(log, std::min(Lsn(end.lsn()), commit_lsn)));
-  };
   for (const auto& [store, report] : reports) {
     for (const proto::CommittedPosition& end : report.ends()) {
-      compare_end(end);
-      std::ranges::for_each(end.earlier_positions(), compare_end);
+      if (!contradicts_end(log, commit_lsn, end)) continue;
+      fork_lsn = std::min(fork_lsn.value_or(consensus::kMaxLsn),
+                          estimate_fork_lsn(log, std::min(Lsn(end.lsn()), commit_lsn)));
     }
   }
   return fork_lsn;

@@ -14,7 +14,7 @@ namespace baton::log_client {
 /// By page server, or by kAwaitedObjectStorage.
 using StoreReports = std::map<std::string, proto::StoredEnds>;
 
-/// Raises `position` to `next`, and maintains its earlier_positions. Ignores a `next` without a term.
+/// Raises `position` to `next`, which may omit its history within a term. Ignores a `next` without a term.
 void advance_position(proto::CommittedPosition& position, const proto::CommittedPosition& next);
 
 /// Returns whether `log` has the same WAL up to `end`. Without a term, only the LSN can be compared.

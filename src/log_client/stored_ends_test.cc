@@ -31,12 +31,16 @@ struct ModelLog {
   [[nodiscard]] proto::StoredEnds make_report(size_t size_bytes) const {
     proto::StoredEnds report;
     report.add_ends();
-    for (uint64_t lsn = kStartLsn + 1; lsn <= kStartLsn + size_bytes; ++lsn) {
+    // One read spans all terms, and a second one has the last byte.
+    for (const uint64_t lsn : {kStartLsn + size_bytes - 1, kStartLsn + size_bytes}) {
       const proto::TermStart& entry = consensus::find_end_term(state.history(), Lsn(lsn));
       proto::CommittedPosition end;
       end.set_lsn(lsn);
       end.set_term(entry.term());
       end.set_nonce(entry.nonce());
+      for (const proto::TermStart& earlier : state.history()) {
+        if (entry.term() != report.ends(0).term() && earlier.start_lsn() < lsn) *end.add_history() = earlier;
+      }
       advance_position(*report.mutable_ends(0), end);
     }
     return report;

@@ -41,13 +41,22 @@ Status make_not_local_error(const Log& log, Lsn lsn) {
 
 }  // namespace
 
-proto::ReadWalReply ReadServer::make_reply(const Log& log, Lsn end_lsn) const {
-  proto::ReadWalReply reply;
-  if (end_lsn <= log.get_served_lsn()) {
-    const proto::TermStart& end_term = consensus::find_end_term(log.durable_metadata.history(), end_lsn);
-    reply.set_end_term(end_term.term());
-    reply.set_end_nonce(end_term.nonce());
+proto::ReadWalReply ReadServer::make_reply(const Log& log, const proto::ReadWalRequest& request,
+                                           Lsn end_lsn) const {
+  proto::ReadWalReply reply = make_reply(log);
+  if (end_lsn > log.get_served_lsn()) return reply;
+  const proto::TermStart& end_term = consensus::find_end_term(log.durable_metadata.history(), end_lsn);
+  reply.set_end_term(end_term.term());
+  reply.set_end_nonce(end_term.nonce());
+  if (end_term.term() == request.previous_term() && !request.requests_history()) return reply;
+  for (const proto::TermStart& entry : log.durable_metadata.history()) {
+    if (Lsn(entry.start_lsn()) < end_lsn) *reply.add_history() = entry;
   }
+  return reply;
+}
+
+proto::ReadWalReply ReadServer::make_reply(const Log& log) const {
+  proto::ReadWalReply reply;
   reply.set_commit_lsn(log.get_served_lsn().value);
   reply.set_uploaded_lsn(log.uploaded_lsn.value);
   reply.set_background_rate_bytes(congestion_.get_rate_limit_bytes(environment_.get_time()));
@@ -135,14 +144,16 @@ void ReadServer::serve_read(Log& log, Read read) {
     return read_archive(log, std::move(read));
   }
   if (const auto cached = reader_.find_cached(log, range))
-    return read.handler(make_reply(log, range.end_lsn), cached->bytes);
+    return read.handler(make_reply(log, read.request, range.end_lsn), cached->bytes);
   if (const Status status = begin_background_read(); !status.ok()) return read.handler(status, {});
-  reader_.read(log, range, [this, &log, range, handler = std::move(read.handler)](StatusOr<std::string> wal) {
-    --background_read_count_;
-    // Another keeper, or this one later, can serve what is damaged here.
-    if (!wal.ok()) return handler(Status(StatusCode::kUnavailable, wal.status().message()), {});
-    handler(make_reply(log, range.end_lsn), *wal);
-  });
+  reader_.read(log, range,
+               [this, &log, range, request = read.request,
+                handler = std::move(read.handler)](StatusOr<std::string> wal) {
+                 --background_read_count_;
+                 // Another keeper, or this one later, can serve what is damaged here.
+                 if (!wal.ok()) return handler(Status(StatusCode::kUnavailable, wal.status().message()), {});
+                 handler(make_reply(log, request, range.end_lsn), *wal);
+               });
 }
 
 void ReadServer::read_archive(Log& log, Read read) {

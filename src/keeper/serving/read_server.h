@@ -45,8 +45,10 @@ class ReadServer {
     TimePoint expiry_time;
   };
 
-  /// `end_lsn` is the end of the payload, or 0 without one.
-  [[nodiscard]] proto::ReadWalReply make_reply(const Log& log, Lsn end_lsn = {}) const;
+  [[nodiscard]] proto::ReadWalReply make_reply(const Log& log) const;
+  /// Also describes the terms of a payload that ends at `end_lsn`.
+  [[nodiscard]] proto::ReadWalReply make_reply(const Log& log, const proto::ReadWalRequest& request,
+                                               Lsn end_lsn) const;
   void serve_read(Log& log, Read read);
   void read_archive(Log& log, Read read);
   void serve_reads_if(Log& log, const std::function<bool(const Read&)>& is_due);

@@ -33,6 +33,8 @@ TEST_F(HistoryCompactionTest, KeeperFromForgottenTermKeepsCommittedWalAndDiscard
     const Lsn start_lsn = kStartLsn + expected_wal.size();
     expected_wal += make_wal(writer.get_proposer().get_term(), {start_lsn, start_lsn + 100});
     writer.stop();
+    // Only terms with archived WAL are forgotten.
+    if (index % 16 == 0) cluster.run_for(90s);
   }
   hosts[2].start();
   ASSERT_TRUE(wait_until_active(2));
@@ -41,7 +43,11 @@ TEST_F(HistoryCompactionTest, KeeperFromForgottenTermKeepsCommittedWalAndDiscard
   cluster.run_for(1s);
 
   EXPECT_LE(get_state(2).history_size(), kMaxHistorySize);
-  EXPECT_EQ(read_wal(2, kStartLsn).value(), expected_wal);
+  // A read ends with its archived object.
+  std::string wal;
+  for (int index = 0; index < kTermCount && wal.size() < expected_wal.size(); ++index)
+    wal += read_wal(2, kStartLsn + wal.size()).value();
+  EXPECT_EQ(wal, expected_wal);
 }
 
 }  // namespace

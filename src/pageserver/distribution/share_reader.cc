@@ -49,6 +49,7 @@ Task<StatusOr<ShardChunk>> ShareReader::read_chunk(Duration wait) {
   chunk->commit_lsn = commit_lsn_ = std::max(commit_lsn_, chunk->commit_lsn);
   if (!timeline_.ingester) chunk->wal = {};
   if (chunk->read_position.term() != 0) read_position_ = chunk->read_position;
+  read_position_.clear_history();
   co_return *std::move(chunk);
 }
 

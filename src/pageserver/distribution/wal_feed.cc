@@ -72,6 +72,8 @@ ShardChunk WalFeed::read_chunk(const proto::ReadShardWalRequest& request) {
     slice->wal.append_share(request.shard().index(), chunk.wal);
     chunk.read_position = slice->read_position;
   }
+  if (chunk.read_position.term() != request.read_position().term())
+    *chunk.read_position.mutable_history() = history_;
   return chunk;
 }
 
@@ -104,6 +106,7 @@ Task<Status> WalFeed::decode_next_slice(Duration wait) {
     read_position_.set_lsn(position_.received_lsn.value + wal_.size());
     read_position_.set_term(chunk.end_term.value);
     read_position_.set_nonce(chunk.end_nonce);
+    if (!chunk.history.empty()) history_ = std::move(chunk.history);
   }
   auto split = ingester_->split(std::string_view(wal_).substr(decoded_bytes_, kSliceBytes), shard_count_);
   if (!split.ok()) co_return make_error(StatusCode::kInvalidArgument, "{}", split.status());

@@ -82,6 +82,7 @@ class WalFeed : public std::enable_shared_from_this<WalFeed> {
   size_t decoded_bytes_ = 0;
   proto::CommittedPosition read_position_;
   proto::CommittedPosition previous_read_position_;
+  google::protobuf::RepeatedPtrField<proto::TermStart> history_;
   Lsn commit_lsn_;
   uint64_t background_rate_bytes_ = 0;
   bool has_keeper_access_ = true;

@@ -152,12 +152,12 @@ class IngestTask {
     if (absl::IsOutOfRange(result.status())) co_return co_await handle_missing_wal(lsn);
     if (absl::IsInvalidArgument(result.status())) co_return stop_ingester(result.status().message());
     CO_ASSIGN_OR_RETURN(const ShardChunk chunk, std::move(result));
+    timeline_.advance_read_position(chunk.read_position);
     if (!timeline_.ingester || !timeline_.is_running()) co_return OkStatus();
     record_chunk(chunk.wal.get_size_bytes(), std::max(lsn, chunk.wal.end_lsn), chunk.commit_lsn,
                  chunk.background_rate_bytes);
     if (chunk.wal.get_size_bytes() == 0) co_return OkStatus();
     schedule_next_share_read(chunk.wal.end_lsn - lsn);
-    timeline_.advance_read_position(chunk.read_position);
     co_return fill_memtable(chunk.wal.get_size_bytes(), [&](Memtable& memtable) {
       if (chunk.wal.omits_versions) memtable.mark_ignored_version();
       return timeline_.ingester->ingest_share(chunk.wal, memtable);
@@ -175,6 +175,7 @@ class IngestTask {
     position.set_lsn(lsn.value + chunk.wal.size());
     position.set_term(chunk.end_term.value);
     position.set_nonce(chunk.end_nonce);
+    *position.mutable_history() = chunk.history;
     timeline_.advance_read_position(position);
     // Only this task creates an ingester, so one that still exists is still at `lsn`.
     for (size_t offset = 0; offset < chunk.wal.size() && timeline_.ingester && timeline_.is_running();) {

@@ -207,6 +207,42 @@ def test_restored_log_of_another_history_is_refused_although_it_is_longer(new_cl
     assert list_items(url) == list(range(1, 5001))
 
 
+@pytest.mark.parametrize("shard_count", [1, 2])
+def test_shorter_fork_is_found_by_a_page_server_that_passed_it_in_one_read(new_cluster, tmp_path, shard_count):
+    cluster = new_cluster
+    cluster.start(node_options=NO_UPLOADS)
+    url = create_item_tenant(cluster, "depot", f"--shards={shard_count}")
+    node_ids = cluster.list_local_node_ids()
+    back_up_machines(cluster, node_ids, tmp_path / "common")
+    insert_item(url, 0)
+    cluster.stop()
+    restored_ids = list_other_ids(cluster, ["pageserver-2"])
+    copy_disks(cluster, restored_ids, tmp_path / "shorter")
+    restore_disks(cluster, node_ids, tmp_path / "common")
+    start_nodes(cluster, restored_ids)
+    wait_for_refusal(cluster, ["pageserver-2"], "depot")
+    cluster.run("node", "confirm-disk", "keeper-1")
+    wait_until(lambda: not cluster.get_tenant("depot")["awaited_nodes"], "the end of the wait")
+    run_sql(url, "INSERT INTO item SELECT generate_series(1, 2000)")
+    cluster.run("tenant", "swap", "depot")
+    insert_item(url, 2001)
+    expected_line = f"read_term: {run_sql(url, 'SELECT baton.get_term()')}\n"
+    shard = f"timeline: 0x{cluster.get_tenant('depot')['timeline']} shard {{ count: {shard_count} }}"
+    cluster.start_node("pageserver-2")
+    cluster.wait_until_up("pageserver-2")
+    wait_until(
+        lambda: expected_line
+        in call_node(cluster, "pageserver-2", "GetTimelineStatusRequest", shard, "TimelineStatus"),
+        "a read of the later term",
+    )
+    for node_id in sorted(restored_ids, key=lambda node_id: node_id != "blob-1"):
+        (cluster.stop_node if node_id == "etcd-1" else cluster.kill_node)(node_id)
+    restore_disks(cluster, restored_ids, tmp_path / "shorter")
+    start_nodes(cluster, restored_ids)
+
+    wait_until(lambda: cluster.get_tenant("depot")["state"] == "diverged", "the detection of the fork", timeout=30)
+
+
 @pytest.mark.parametrize("uploaded_data", ["wal", "pages"])
 def test_restored_log_of_another_history_is_diverged_although_it_is_shorter(new_cluster, tmp_path, uploaded_data):
     """The stored history ends in a later term, so its end alone does not show the fork."""
