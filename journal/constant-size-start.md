@@ -73,7 +73,7 @@ which is now `./baton bench failover.first_write`.
 | 280 million multixact members | Loopback | No start | 0.13, one run |
 | 16 GiB; 256 GiB | Loopback | | 0.10 and 0.14; 0.13 and 0.12 |
 
-`bench/storage/large_tenant.py` loaded the 256 GiB in 127 s, on one page server. A swap took 0.14 s, a branch 0.38 s and a split
+`bench/storage/large_tenant.py` of 4c35059 loaded the 256 GiB in 127 s, on one page server. A swap took 0.14 s, a branch 0.38 s and a split
 0.06 s. `pg_amcheck --heapallindexed` then passed in 451 s, and the branch's rows had the right count and sum. The run used
 20 CPU minutes and 5.6 GB, with `deletion_delay=5s` and `reader_retention=256MB`.
 

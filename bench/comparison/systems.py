@@ -59,9 +59,9 @@ class BatonSystem:
         self.start_cluster()
         return self.create_tenant()
 
-    def start_cluster(self) -> None:
+    def start_cluster(self, *up_flags: str) -> None:
         if len(self.machines.hosts) == 1:
-            flags = [f"--node-option={key}={value}" for key, value in self.node_settings.items()]
+            flags = [*up_flags, *(f"--node-option={key}={value}" for key, value in self.node_settings.items())]
             address = self.machines.own_host, self.deployment.options.base_port
             self.deployment.cleanup.enter_context(
                 run_local_cluster(self.program, self.directory, *address, *flags, env=self.deployment.environment)
@@ -114,16 +114,21 @@ class BatonSystem:
             (self.directory / name).touch(0o600)
             (self.directory / name).write_text(text)
 
-    def start_nodes(self) -> None:
+    def get_own_roles(self) -> tuple[int, list[str]]:
+        """Returns this machine's zone index and roles."""
         machines, host = self.machines, self.machines.own_host
         if machines.is_primary:
-            zone_index, roles = 0, ["agent"]
-        elif machines.is_client:
+            return 0, ["agent"]
+        if machines.is_client:
             # Object storage is remote in production, so it shares no disk with a keeper.
-            zone_index, roles = machines.client_hosts.index(host), ["proxy"] + ["blob"] * machines.is_first_client
-        else:
-            zone_index, roles = machines.storage_hosts.index(host), ["etcd", "keeper", "pageserver", "controller"]
-        self.start_roles(zone_index, roles)
+            return machines.client_hosts.index(host), ["proxy"] + ["blob"] * machines.is_first_client
+        return machines.storage_hosts.index(host), ["etcd", "keeper", "pageserver", "controller"]
+
+    def start_nodes(self) -> None:
+        machines = self.machines
+        zone_index, roles = self.get_own_roles()
+        if roles:
+            self.start_roles(zone_index, roles)
         node_count = sum(machines.exchange_values(len(roles)).values())
 
         def count_live_nodes() -> int:
