@@ -1,4 +1,4 @@
-foreach(name ingest load read)
+foreach(name compaction ingest load read)
   add_executable(pageserver_${name}_bench ${name}_bench.cc)
   target_link_libraries(pageserver_${name}_bench PRIVATE baton_pageserver baton_wal_testing libpq)
   set_target_properties(pageserver_${name}_bench PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/bin)
