@@ -12,6 +12,9 @@ A primary with unlogged relations never resumes from a stop that it has confirme
 
 **Cost.** Beside an unreachable agent, `tenant swap` takes 7 s per candidate, and needs `--force` if none reaches that agent.
 
-**What remains.** The first unlogged table can be created between the page server's answer and the election. `tenant swap` then reports the loss.
+**The first unlogged table** could still be created between the page server's answer and the election. Each append now names the position of the latest such creation, and the election names the position that
+was checked. A keeper admits whichever comes first (`keeper/serving/unlogged_guard.h`); a granted pre-vote delays the creation by up to 3 s, which avoids the partly refused election.
+That check exposed a wider window: the page server was asked at the position of the keepers' last notification, so one that lagged could miss a table of any age. The position is now read from a quorum.
+Requiring a confirmed stop from every tenant was rejected: no primary could then leave a machine whose agent hangs.
 
 **Test.** `tests/integration/swaps/test_unlogged_tables.py`.

@@ -260,9 +260,11 @@ void Keeper::handle_vote(const proto::VoteRequest& request, ReplyHandler<proto::
   Log* log = request.is_pre_vote()
                  ? store_.find_log(timeline)
                  : membership_.apply_configuration(timeline, request.configuration(), Lsn());
-  const bool is_granted = log != nullptr && log->is_active() && store_.get_journal().has_space_for_terms() &&
-                          log->acceptor.can_grant_vote(request, options_.keeper_id,
-                                                       !log->is_writer_silent && !log->acceptor.is_idle());
+  const bool is_holder_live = log != nullptr && !log->is_writer_silent && !log->acceptor.is_idle();
+  const bool is_granted =
+      log != nullptr && log->is_active() && store_.get_journal().has_space_for_terms() &&
+      log->acceptor.can_grant_vote(request, options_.keeper_id, is_holder_live) &&
+      (!is_holder_live || log->unlogged_guard.admit_vote(request, environment_.get_time()));
   const auto send_reply = [this, request, is_granted, handler = std::move(handler)] {
     proto::VoteReply reply;
     *reply.mutable_state() = streams_.make_state(TimelineId(request.timeline()), true);
@@ -324,6 +326,7 @@ void Keeper::handle_append(ConnectionId connection, const proto::Append& append,
   }
   silence_detector_.record_message(*log, environment_.get_time());
   congestion_.record_append(append, environment_.get_time());
+  if (!log->unlogged_guard.admit_append(append, environment_.get_time())) wal = {};
   if (wal.empty()) return apply_append(connection, *log, append, wal);
   dropped_append_count_ += scheduler_.submit(connection, *log, append, wal) ? 0 : 1;
 }

@@ -3,6 +3,7 @@
 #include "agent/term/clean_stop.h"
 #include "agent/term/pageserver_client.h"
 #include "common/file.h"
+#include "log_client/log_reader.h"
 #include "wal/baton_records.h"
 #include "wal/startup/startup.h"
 
@@ -46,8 +47,8 @@ Task<StatusOr<bool>> request_stop(Context* context, TimelineId timeline, Term re
 
 }  // namespace
 
-Task<StatusOr<Term>> stop_predecessor(Context* context, catalog::TenantPtr tenant,
-                                      const consensus::SwapPolicy::Decision* decision) {
+Task<StatusOr<ElectionCondition>> stop_predecessor(Context* context, catalog::TenantPtr tenant,
+                                                   const consensus::SwapPolicy::Decision* decision) {
   const TimelineId timeline(tenant->timeline());
   const Term term = decision->replaces_term;
   const consensus::DrainOptions& drain = decision->drain;
@@ -65,26 +66,28 @@ Task<StatusOr<Term>> stop_predecessor(Context* context, catalog::TenantPtr tenan
     const consensus::QuorumView* view = context->watcher.find_view(timeline);
     if (view == nullptr) co_return error;
     if (drain.timeout <= consensus::kUrgentDrain.timeout) break;
-    if (has_term_ended(*view, term)) co_return Term();
+    if (has_term_ended(*view, term)) co_return ElectionCondition();
     if (drain.is_optional || absl::IsDataLoss(error)) co_return error;
 
     if (retry_deadline == TimePoint::max()) {
       spdlog::warn("{}: {}", tenant->name(), error);
       retry_deadline = Clock::now() + kRetryTimeout;
     }
-    Lsn commit_lsn;
-    for (const auto& [keeper_id, state] : view->get_states())
-      commit_lsn = std::max(commit_lsn, Lsn(state.commit_lsn()));
+    // The positions in `view` are as old as the last change of the writer or the keepers.
+    CO_ASSIGN_OR_RETURN(const auto states,
+                        co_await log_client::read_quorum_states(context->node.client.get(), timeline,
+                                                                view->get_configuration(), kRetryTimeout));
+    const Lsn commit_lsn(std::ranges::max(states, {}, &proto::LogState::commit_lsn).commit_lsn());
     const StatusOr<bool> has_relations =
         co_await find_stored_unlogged_relations(&context->node, tenant, commit_lsn, kRequestTimeout);
-    if (!has_relations.value_or(true)) break;
+    if (!has_relations.value_or(true)) co_return ElectionCondition{term, commit_lsn};
     if (Clock::now() >= retry_deadline) {
       co_return make_error(StatusCode::kUnavailable, "replacing the primary {} empty unlogged tables: {}",
                            has_relations.ok() ? "would" : "could", error);
     }
     co_await sleep_for(kRetryDelay);
   }
-  co_return term;
+  co_return ElectionCondition{term, Lsn()};
 }
 
 StatusOr<bool> has_emptied_unlogged_relations(const Compute& compute) {

@@ -12,6 +12,7 @@
 #include "compute/log/keeper_listener.h"
 #include "compute/log/quorum_flush.h"
 #include "compute/log/replica_feedback.h"
+#include "compute/log/unlogged_creations.h"
 #include "compute/log/wal_ring.h"
 #include "compute/spec.h"
 #include "consensus/proposer.h"
@@ -162,6 +163,8 @@ class ProposerWorker final : KeeperListener {
       proposer_.extend_log(ring_.get_end_lsn());
     }
     proposer_.set_retained_lsn(ring_.get_start_lsn());
+    // Read after `limit`, so that it covers every commit record below it.
+    proposer_.set_unlogged_creation_lsn(get_unlogged_creation_lsn());
   }
 
   /// Announcing a commit position that no reader awaits would double a lightly loaded tenant's messages.

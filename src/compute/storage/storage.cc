@@ -3,6 +3,7 @@
 #include <climits>
 #include <utility>
 
+#include "compute/log/unlogged_creations.h"
 #include "compute/prefetch/prefetch.h"
 #include "compute/spec.h"
 #include "compute/storage/catalog_preload.h"
@@ -74,6 +75,7 @@ void init_storage() {
   init_file_cache();
   init_spill_files();
   init_omitted_files();
+  init_unlogged_creations();
   init_slru_segments();
   init_catalog_preload();
   init_prefetch();

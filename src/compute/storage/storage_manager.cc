@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <cstring>
 
+#include "compute/log/unlogged_creations.h"
 #include "compute/storage/file_cache.h"
 #include "compute/storage/fork_sizes.h"
 #include "compute/storage/page_digests.h"
@@ -152,6 +153,7 @@ void create_fork(SMgrRelation relation, ForkNumber fork_number, bool is_redo) {
     TablespaceCreateDbspace(fork.tablespace, fork.database, is_redo);
     record_creation(fork, get_change_lsn());
   }
+  if (fork_number == INIT_FORKNUM) record_unlogged_creation();
 }
 
 bool has_fork(SMgrRelation relation, ForkNumber fork) {

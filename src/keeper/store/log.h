@@ -4,6 +4,7 @@
 
 #include "common/units.h"
 #include "consensus/acceptor.h"
+#include "keeper/serving/unlogged_guard.h"
 #include "keeper/store/wal_index.h"
 
 namespace baton::keeper {
@@ -64,6 +65,7 @@ struct Log {
   /// When the holder of the promised term becomes silent, unless it is heard.
   TimePoint silence_time;
   bool is_writer_silent = false;
+  UnloggedGuard unlogged_guard;
   /// This keeper has taken over the uploads from keepers that rank before it.
   bool has_taken_over_uploads = false;
   /// How many uploads in a row were small. Each doubles the time until the next small one.

@@ -4,10 +4,11 @@ import os
 import signal
 import time
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack
+from contextlib import ExitStack, closing
 
 import pytest
 
+from support.libpq_requests import send_query
 from support.processes import freeze_tree, resume_processes
 from support.storage import freeze_pageservers
 from support.waiting import wait_until
@@ -31,15 +32,21 @@ def test_down_keeps_unlogged_rows_and_sequence_values(cluster):
     assert cluster.query(STATE_QUERY) == [(1000, 2)]
 
 
-def test_stop_waits_for_a_slow_clean_stop(new_cluster):
+@pytest.mark.parametrize("has_unflushed_commit", [False, True])
+def test_stop_waits_for_a_slow_clean_stop(new_cluster, has_unflushed_commit):
     new_cluster.start(node_options={"agent.hang_timeout": "60s", "keeper.silence_timeout": "60s"})
     create_state(new_cluster)
     # This exceeds what the connections to the keepers buffer.
     new_cluster.query("CREATE UNLOGGED TABLE filler AS SELECT repeat('x', 1000) FROM generate_series(1, 60000)")
     agent_id = new_cluster.get_tenant()["primary"]["agent"]
+    connection = new_cluster.connect()
+    connection.execute("CREATE TABLE event (id int); INSERT INTO event VALUES (1)")
     # The copy of the table cannot be committed while the keepers are frozen, which outlasts every fixed timeout.
     keepers = [process for node in new_cluster.list_nodes("keeper") for process in freeze_tree(node["pid"])]
-    with ThreadPoolExecutor(1) as executor:
+    with closing(connection), ThreadPoolExecutor(1) as executor:
+        # The drain, which precedes the copy, waits for this commit.
+        if has_unflushed_commit:
+            send_query(connection, "INSERT INTO event VALUES (2)")
         result = executor.submit(new_cluster.stop_node, agent_id)
         time.sleep(22)
         resume_processes(keepers)

@@ -12,7 +12,7 @@ from support.computes import crash_primary
 from support.libpq_requests import read_error, start_sleeping_query
 from support.namespaces import add_partition, needs_namespaces, run_in_namespaces
 from support.processes import freeze_tree, resume_processes
-from support.rpc import request_stop, stop_without_successor
+from support.rpc import count_pre_votes, request_stop, stop_without_successor
 from support.storage import get_value
 from support.waiting import wait_until
 
@@ -44,6 +44,20 @@ def test_swap_between_partitioned_agents_keeps_the_rows_or_fails():
         result = cluster.run("tenant", "swap", "shop", "--force")
         assert "empty unlogged tables" in result.stderr
         assert cluster.query("TABLE cart", name="shop") == []
+
+
+@pytest.mark.parametrize("statement", [CREATE_CART, "ALTER TABLE item SET UNLOGGED", "CREATE UNLOGGED SEQUENCE cart"])
+def test_keepers_refuse_an_election_that_missed_the_first_unlogged_relation(shared_cluster, statement):
+    cluster, name = shared_cluster, f"first_unlogged_{len(statement)}_{statement[0].lower()}"
+    cluster.create_tenant(name)
+    cluster.query("CREATE TABLE item AS SELECT 1 AS id", name=name)
+    ((checked_lsn,),) = cluster.query("SELECT (pg_current_wal_insert_lsn() - '0/0')::bigint", name=name)
+    tenant = cluster.wait_for_primary(name)
+
+    cluster.query("CREATE TABLE other AS TABLE item", name=name)
+    assert count_pre_votes(cluster, tenant, checked_lsn) >= 2
+    cluster.query(statement, name=name)
+    assert count_pre_votes(cluster, tenant, checked_lsn) < 2
 
 
 def test_tenant_without_unlogged_tables_needs_no_answer_of_the_old_agent(cluster):
