@@ -11,7 +11,8 @@ constexpr Duration kResponseTimeout = 2s;
 
 template <class Command>
 Task<StatusOr<proto::link::GatewayStatus>> run_command(GatewayAddress gateway, link::MessageType type,
-                                                       Command command, Duration duration = {}) {
+                                                       Command command, Duration duration = {},
+                                                       std::function<bool()> should_extend_wait = nullptr) {
   proto::link::Hello hello;
   hello.set_link_id(generate_random_id());
   hello.set_is_agent(true);
@@ -20,8 +21,12 @@ Task<StatusOr<proto::link::GatewayStatus>> run_command(GatewayAddress gateway, l
       co_await link::greet_compute(gateway.address, gateway.token, hello, {Clock::now() + kResponseTimeout}));
   link::append_protobuf(greeting.connection.get_batch(), type, 0, command);
   proto::link::GatewayStatus status;
-  CO_RETURN_IF_ERROR(co_await link::receive_answer(&greeting.connection, link::MessageType::kGatewayStatus,
-                                                   &status, {Clock::now() + duration + kResponseTimeout}));
+  Status result;
+  do {
+    result = co_await link::receive_answer(&greeting.connection, link::MessageType::kGatewayStatus, &status,
+                                           {Clock::now() + std::exchange(duration, {}) + kResponseTimeout});
+  } while (absl::IsDeadlineExceeded(result) && should_extend_wait && should_extend_wait());
+  CO_RETURN_IF_ERROR(result);
   if (!status.error().empty()) co_return absl::AbortedError(status.error());
   co_return status;
 }
@@ -29,12 +34,12 @@ Task<StatusOr<proto::link::GatewayStatus>> run_command(GatewayAddress gateway, l
 }  // namespace
 
 Task<Status> drain_sessions(GatewayAddress gateway, Duration timeout, bool is_forced,
-                            Duration flush_timeout) {
+                            std::function<bool()> should_extend_wait) {
   proto::link::Drain drain;
   drain.set_timeout_ms(to_milliseconds(timeout));
   drain.set_is_forced(is_forced);
-  co_return (co_await run_command(std::move(gateway), link::MessageType::kDrain, drain,
-                                  timeout + timeout / 2 + flush_timeout))
+  co_return (co_await run_command(std::move(gateway), link::MessageType::kDrain, drain, timeout + timeout / 2,
+                                  std::move(should_extend_wait)))
       .status();
 }
 

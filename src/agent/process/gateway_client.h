@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <string>
 
 #include "link/codec.h"
@@ -20,9 +21,9 @@ struct GatewayAddress {
 /// Long transactions that are still open after `timeout` are interrupted if `is_forced`, and short ones after
 /// 1.5 times `timeout`. Otherwise the drain is abandoned with Aborted. After any other error the compute may
 /// have handed over.
-/// The drain ends with the flush of all commits, which may take `flush_timeout` more.
+/// The drain ends with the flush of all commits, which is awaited for as long as `should_extend_wait` holds.
 Task<Status> drain_sessions(GatewayAddress gateway, Duration timeout, bool is_forced,
-                            Duration flush_timeout = {});
+                            std::function<bool()> should_extend_wait = nullptr);
 /// Makes the compute accept sessions again, when no successor follows a drain.
 Task<Status> resume_sessions(GatewayAddress gateway);
 Task<StatusOr<proto::link::GatewayStatus>> get_gateway_status(GatewayAddress gateway);

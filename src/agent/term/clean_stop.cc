@@ -1,5 +1,7 @@
 #include "agent/term/clean_stop.h"
 
+#include "log_client/log_reader.h"
+
 namespace baton::agent {
 namespace {
 
@@ -11,6 +13,9 @@ constexpr consensus::DrainOptions kSuspensionDrain{.timeout = 100ms, .is_optiona
 constexpr uint64_t kMaxOptionalUnloggedBytes = 256 * kMiB;
 constexpr Duration kProcessExitTimeout = 5s;
 constexpr Duration kProcessCheckInterval = 250ms;
+constexpr Duration kKeeperCheckInterval = 1s;
+/// A machine that is cut off from the keepers must still be able to shut down.
+constexpr Duration kMaxKeeperWait = 5min;
 constexpr const char* kUninterruptibleProcessMessage =
     "a process has not ended, and replacing the primary now would empty its unlogged tables";
 
@@ -71,6 +76,25 @@ Task<> CleanStop::run_attempt(std::shared_ptr<CleanStop> self) {
   self->changed_.notify_all();
 }
 
+/// Keepers that refuse connections have been stopped, so they are not awaited.
+Task<> CleanStop::watch_keepers(std::shared_ptr<CleanStop> self, std::shared_ptr<Attempt> attempt) {
+  const TimelineId timeline(self->compute_->get_info().timeline());
+  for (const TimePoint deadline = Clock::now() + kMaxKeeperWait; Clock::now() < deadline;) {
+    co_await sleep_for(kReplyDelay);
+    const consensus::QuorumView* view = self->context_.watcher.find_view(timeline);
+    if (attempt->result || view == nullptr) co_return;
+    const TimePoint start_time = Clock::now();
+    const auto states = co_await log_client::read_quorum_states(
+        self->context_.node.client.get(), timeline, view->get_configuration(), kKeeperCheckInterval);
+    if (!states.ok() && Clock::now() - start_time >= kKeeperCheckInterval / 2)
+      attempt->keeper_timeout_time = Clock::now();
+  }
+}
+
+bool CleanStop::is_waiting_for_keepers() const {
+  return Clock::now() < attempt_->keeper_timeout_time + context_.hang_timeout;
+}
+
 Task<StatusOr<Lsn>> CleanStop::stop_compute(Mode mode) {
   CO_ASSIGN_OR_RETURN(const proto::ControlStatus measurement,
                       co_await measure_stoppable_compute(&connection_));
@@ -78,10 +102,14 @@ Task<StatusOr<Lsn>> CleanStop::stop_compute(Mode mode) {
     co_return make_error(StatusCode::kResourceExhausted, "the unlogged relations in use exceed {} MiB",
                          kMaxOptionalUnloggedBytes / kMiB);
   }
+  if (mode && measurement.has_unlogged_relations())
+    spawn(context_.node.executor, watch_keepers(shared_from_this(), attempt_));
   // A session that arrives after a suspension's test for idleness is handed back to its proxy as well.
   const consensus::DrainOptions drain = mode.value_or(kSuspensionDrain);
-  const Status drain_status = co_await drain_sessions(compute_->get_gateway_address(), drain.timeout,
-                                                      !drain.is_optional, context_.hang_timeout);
+  const TimePoint flush_deadline = Clock::now() + drain.timeout * 3 / 2 + context_.hang_timeout;
+  const Status drain_status =
+      co_await drain_sessions(compute_->get_gateway_address(), drain.timeout, !drain.is_optional,
+                              [&] { return Clock::now() < flush_deadline || is_waiting_for_keepers(); });
   if (absl::IsAborted(drain_status)) co_return absl::FailedPreconditionError(drain_status.message());
   CO_RETURN_IF_ERROR(drain_status);
   has_sent_stop_ = true;

@@ -38,11 +38,15 @@ class CleanStop : public std::enable_shared_from_this<CleanStop> {
     TimePoint lease_expiry;
     std::optional<StatusOr<Lsn>> result;
     bool has_notified_successor = false;
+    /// When a request to a quorum of keepers last timed out.
+    TimePoint keeper_timeout_time;
   };
 
   static Task<> run_attempt(std::shared_ptr<CleanStop> self);
+  static Task<> watch_keepers(std::shared_ptr<CleanStop> self, std::shared_ptr<Attempt> attempt);
   Task<StatusOr<Lsn>> stop_compute(Mode mode);
   Task<Status> resume_compute();
+  [[nodiscard]] bool is_waiting_for_keepers() const;
   Status handle_stall(int interval_count);
 
   Context& context_;

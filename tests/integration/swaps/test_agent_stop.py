@@ -34,7 +34,7 @@ def test_down_keeps_unlogged_rows_and_sequence_values(cluster):
 
 @pytest.mark.parametrize("has_unflushed_commit", [False, True])
 def test_stop_waits_for_a_slow_clean_stop(new_cluster, has_unflushed_commit):
-    new_cluster.start(node_options={"agent.hang_timeout": "60s", "keeper.silence_timeout": "60s"})
+    new_cluster.start()
     create_state(new_cluster)
     # This exceeds what the connections to the keepers buffer.
     new_cluster.query("CREATE UNLOGGED TABLE filler AS SELECT repeat('x', 1000) FROM generate_series(1, 60000)")
