@@ -50,6 +50,8 @@ constexpr std::string_view kTrackedLibraries[] = {"btree_gin", "btree_gist", "ci
                                                   "intarray",  "ltree",      "moddatetime", "pg_trgm",
                                                   "pgcrypto",  "plpgsql",    "unaccent",    "uuid-ossp"};
 
+constexpr std::string_view kStatelessInputLibraries[] = {"cube", "hstore", "ltree", "vector"};
+
 /// The stable and volatile built-in functions that are tracked, by name and by the start of their name.
 constexpr std::string_view kTrackedNames[] = {"clock_timestamp",
                                               "current_database",
@@ -139,6 +141,13 @@ bool is_tracked(HeapTuple function) {
               kTrackedPrefixes, [&](std::string_view prefix) { return name.starts_with(prefix); }));
 }
 
+bool is_stateless_input(HeapTuple function) {
+  const Oid language_id = reinterpret_cast<Form_pg_proc>(GETSTRUCT(function))->prolang;
+  return language_id == INTERNALlanguageId ||
+         (language_id == ClanguageId &&
+          std::ranges::count(kStatelessInputLibraries, get_library_name(function)) > 0);
+}
+
 bool has_property(Oid function_id, bool (*predicate)(HeapTuple), bool result_if_dropped) {
   HeapTuple function = SearchSysCache1(PROCOID, ObjectIdGetDatum(function_id));
   if (!HeapTupleIsValid(function)) return result_if_dropped;
@@ -159,6 +168,10 @@ bool is_tracked_function(uint32_t function_id) {
   const bool result = has_property(function_id, is_tracked, /*result_if_dropped=*/false);
   if (is_builtin) known_tracked_builtins[function_id] = result;
   return result;
+}
+
+bool is_stateless_input_function(uint32_t function_id) {
+  return has_property(function_id, is_stateless_input, /*result_if_dropped=*/false);
 }
 
 }  // namespace baton::compute

@@ -13,4 +13,7 @@ bool can_function_act_outside(uint32_t function_id);
 /// and the statements that it runs.
 bool is_tracked_function(uint32_t function_id);
 
+/// Returns whether a type's input function is known to read no session state except settings and the time.
+bool is_stateless_input_function(uint32_t function_id);
+
 }  // namespace baton::compute

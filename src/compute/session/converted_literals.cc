@@ -3,9 +3,12 @@
 #include <algorithm>
 #include <span>
 
+#include "compute/log/function_properties.h"
+#include "compute/session/shareable_statements.h"
 #include "compute/session/stored_session.h"
 
 extern "C" {
+#include "access/transam.h"
 #include "catalog/pg_proc_d.h"
 #include "catalog/pg_type.h"
 #include "common/hashfn.h"
@@ -77,6 +80,21 @@ bool is_repeatable(Oid type, const char* text) {
   }
 }
 
+/// Returns whether each input function that converts a literal of `type` is listed.
+bool is_shareable_type(Oid type) {
+  if (type < FirstUnpinnedObjectId) return true;
+  check_stack_depth();
+  type = getBaseType(type);
+  for (const auto get_inner_type : {get_element_type, get_range_subtype, get_multirange_range}) {
+    if (const Oid inner_type = get_inner_type(type); OidIsValid(inner_type))
+      return is_shareable_type(inner_type);
+  }
+  Oid input_function = InvalidOid;
+  Oid element_type = InvalidOid;
+  getTypeInputInfo(type, &input_function, &element_type);
+  return input_function != F_RECORD_IN && is_stateless_input_function(input_function);
+}
+
 /// The result changes when DDL makes the earlier values of `type` unreadable.
 uint32_t hash_layout(Oid type) {
   check_stack_depth();
@@ -146,6 +164,7 @@ void run_with_recorder(Recorder* recorder, absl::FunctionRef<void()> body) {
 }
 
 Datum convert_literal(const Const* constant, HeapTuple type, char* text) {
+  if (!is_shareable_type(constant->consttype)) ++SessionValueCount;
   const bool is_recorded = !is_repeatable(constant->consttype, text);
   conversion_count += is_recorded ? 1 : 0;
   if (!is_recorded || active_recorder == nullptr) return stringTypeDatum(type, text, constant->consttypmod);
@@ -195,6 +214,9 @@ RecordedAnalysis analyze_with_record(AnalysisKind kind, std::string_view record,
   List* queries = NIL;
   run_with_recorder(&recorder,
                     [&] { queries = analyze(previous_fingerprint ? copyObjectImpl(input) : input); });
+  // The increment makes the SessionStamp that encloses this analysis private.
+  if (!(kind == AnalysisKind::kStatement ? are_queries_shareable(queries) : are_plans_shareable(queries)))
+    ++SessionValueCount;
   if (recorder.record.data == nullptr) return {queries, {}};
   const uint64_t fingerprint = get_fingerprint(queries);
   if (previous_fingerprint.value_or(fingerprint) != fingerprint)

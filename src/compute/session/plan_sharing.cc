@@ -21,15 +21,21 @@ extern "C" {
 namespace baton::compute::session {
 namespace {
 
-/// In addition to the groups in affects_plans().
-constexpr std::string_view kPlanSettingNames[] = {"bytea_output",
-                                                  "debug_parallel_query",
-                                                  "hash_mem_multiplier",
-                                                  "max_parallel_workers_per_gather",
-                                                  "restrict_nonsystem_relation_kind",
-                                                  "work_mem",
-                                                  "xmlbinary",
-                                                  "xmloption"};
+/// In addition to the groups in affects_plans(): settings that no analysis or planning reads.
+constexpr std::string_view kExecutionSettingNames[] = {"client_min_messages",
+                                                       "default_transaction_deferrable",
+                                                       "default_transaction_isolation",
+                                                       "default_transaction_read_only",
+                                                       "idle_in_transaction_session_timeout",
+                                                       "idle_session_timeout",
+                                                       "lock_timeout",
+                                                       "statement_timeout",
+                                                       "transaction_deferrable",
+                                                       "transaction_isolation",
+                                                       "transaction_read_only",
+                                                       "transaction_timeout"};
+/// hash_environment() covers the objects that these name.
+constexpr std::string_view kResolvedSettingNames[] = {"role", "search_path", "session_authorization"};
 
 struct WatchedSetting {
   config_generic* setting;
@@ -50,23 +56,21 @@ bool may_lack_partitions = false;
 uint64_t discard_count = 0;
 ProcessUtility_hook_type previous_utility_hook = nullptr;
 
+/// Returns false only for listed settings, so an omission costs only speed.
 bool affects_plans(const config_generic* setting) {
+  // Only a function that is not built in can fold a placeholder, and that makes the plan private.
+  if (setting->context <= PGC_SIGHUP || (setting->flags & GUC_CUSTOM_PLACEHOLDER) != 0) return false;
   switch (setting->group) {
-    case QUERY_TUNING_METHOD:
-    case QUERY_TUNING_COST:
-    case QUERY_TUNING_GEQO:
-    case QUERY_TUNING_OTHER:
-    case CLIENT_CONN_LOCALE:
-    case COMPAT_OPTIONS_PREVIOUS:
-    case COMPAT_OPTIONS_OTHER:
-      return true;
-    case CLIENT_CONN_STATEMENT:
-    case DEVELOPER_OPTIONS:
-    case RESOURCES_ASYNCHRONOUS:
-    case RESOURCES_MEM:
-      return std::ranges::count(kPlanSettingNames, std::string_view(setting->name)) != 0;
-    default:
+    case CONN_AUTH_TCP:
+    case LOCK_MANAGEMENT:
+    case LOGGING_WHAT:
+    case LOGGING_WHEN:
+    case WAL_SETTINGS:
       return false;
+    default:
+      const std::string_view name = setting->name;
+      return !name.starts_with("baton.") && std::ranges::count(kExecutionSettingNames, name) == 0 &&
+             std::ranges::count(kResolvedSettingNames, name) == 0;
   }
 }
 

@@ -162,6 +162,38 @@ def test_result_follows_the_settings_of_its_session(servers, query):
     assert len(replies) >= 2
 
 
+def test_plan_follows_an_unlisted_setting_of_its_session(servers):
+    settings = {"parallel_setup_cost": 0, "parallel_tuple_cost": 0, "min_parallel_table_scan_size": 0}
+    query = "PREPARE s AS SELECT count(*) FROM yen.invoice; EXPLAIN EXECUTE s"
+    plans = {"on": set(), "off": set()}
+    for value in [*plans] * 4:
+        with servers.connect(settings | {"parallel_leader_participation": value}) as session:
+            plans[value].add(repr(session.pooled.query(query)))
+    assert plans["on"].isdisjoint(plans["off"])
+
+
+@pytest.mark.parametrize(
+    "query, is_shared",
+    [
+        ("SELECT count(*), 'open'::state FROM yen.invoice WHERE total IN (SELECT total FROM dinar.invoice)", True),
+        ("INSERT INTO yen.invoice SELECT 1 WHERE false ON CONFLICT DO NOTHING RETURNING total", True),
+        ("SELECT total FROM yen.invoice TABLESAMPLE SYSTEM (100)", False),
+        ("SELECT '(1,a,b)'::yen.invoice", False),
+    ],
+)
+def test_sessions_share_only_listed_statements(servers, query, is_shared):
+    session_count = 12
+    messages = []
+    for index in range(session_count):
+        options = f"-c application_name=client{index} -c app.customer={index} -c statement_timeout={60 + index}s"
+        with psycopg.connect(servers.primary_url, autocommit=True, options=options) as connection:
+            connection.add_notice_handler(lambda notice: messages.append(notice.message_primary))
+            connection.execute("SET client_min_messages = log; SET debug_print_plan = on")
+            connection.execute(f"PREPARE s AS {query}; EXECUTE s")
+    assert 0 < messages.count("plan:") <= session_count
+    assert (messages.count("plan:") < session_count) == is_shared
+
+
 def test_index_predicate_follows_the_settings_of_its_session(servers):
     statement = "BEGIN; INSERT INTO claim VALUES ('alice'), ('alice')"
     with servers.connect() as alice, servers.connect({"app.customer": "bob"}) as bob:
