@@ -31,3 +31,14 @@ A soak run of 60 s offered 10,000 transactions/s on 6.4 GB of data, with 640 MB 
 even before its machine failed, and two sessions ended with "the compute has ended the session". In a second run, on 86a9a3c with 1.9 GB, 43% were late and the kernel's log showed
 that it had killed backends: **a compute with 160 MB of shared buffers and 128 clients does not fit in 640 MB**, whereas the peer does. That probably
 also ended the two sessions. The default of 1,024 MB has not run at full size.
+
+## First search on a quiet machine
+One search per system at 484fe503, on 32 cores, with 5 GB of data and trials of only 30 s: `--memory-mb 512 --trial-seconds 30 --warmup 10 --seconds 0 --peer-wal-mb 2048`, and `retention=1min` for Baton. It gave no sustained rate for either system.
+
+| System | Offered rate, in order | Late | Worst write p99 per 10 s |
+| --- | --- | --- | --- |
+| Baton | 10,000/s, directly after the load | 75%, and at least seven sessions ended | 13 s |
+| Baton | 5,000, 7,071, 8,409 and 9,170/s | None | 7.7 to 8.6 ms |
+| Peer | Not recorded | A backend died, and the server restarted | |
+
+The search stopped at 9,170/s only because its first trial had failed: p99 was no higher there than at 5,000/s. The causes of both failures are unconfirmed. The guess is that 128 clients' backends exceed a control group of 512 MB, so that the kernel kills one. A search should therefore use the default of 1,024 MB, and start well below the expected rate.
