@@ -22,7 +22,7 @@ struct GatewayAddress {
 /// have handed over.
 /// The drain ends with the flush of all commits, which may take `flush_timeout` more.
 Task<Status> drain_sessions(GatewayAddress gateway, Duration timeout, bool is_forced,
-                            Duration flush_timeout = {});
+                            Duration flush_timeout = {}, bool is_suspension = false);
 /// Makes the compute accept sessions again, when no successor follows a drain.
 Task<Status> resume_sessions(GatewayAddress gateway);
 Task<StatusOr<proto::link::GatewayStatus>> get_gateway_status(GatewayAddress gateway);
