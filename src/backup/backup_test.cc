@@ -192,5 +192,29 @@ TEST(BackupTest, TenantKeepsItsEntryUntilItsNewTimelineHasACopy) {
   EXPECT_EQ(decrypt_record(later.entries(1), "passphrase")->owner_password(), "owner-password");
 }
 
+TEST(BackupTest, AnotherClusterMustRestoreADeletedTenantBeforeItTakesTheIndexOver) {
+  const auto make_history = [](uint64_t end_lsn) {
+    Records records = make_records();
+    records.at(kTimeline.value).set_state(proto::TenantRecord::DELETING);
+    records.at(kTimeline.value).mutable_history_end()->set_lsn(end_lsn);
+    return records;
+  };
+  const auto take_over = [](const Records& first, const Records& second, bool is_expired) {
+    const Bucket bucket{std::make_shared<MemoryStore>()};
+    IndexWriter writer = *IndexWriter::open(bucket, 1, {});
+    Copies copies;
+    for (const auto& [timeline, record] : first) copies[timeline].set_is_final(true);
+    EXPECT_TRUE(writer.write_index(update_index(writer.get_index(), first, copies, "", false)).ok());
+    return IndexWriter::open(bucket, 2, second, [&](const auto&) { return is_expired; }).ok();
+  };
+  EXPECT_FALSE(take_over(make_history(9), {}, /*is_expired=*/true));
+  EXPECT_FALSE(take_over(make_history(9), make_history(8), /*is_expired=*/false));
+  EXPECT_TRUE(take_over(make_history(9), make_history(9), /*is_expired=*/false));
+  Records site = make_history(9);
+  site.merge(make_records(8));
+  EXPECT_FALSE(take_over(site, make_records(8), /*is_expired=*/false));
+  EXPECT_TRUE(take_over(site, make_records(8), /*is_expired=*/true));
+}
+
 }  // namespace
 }  // namespace baton::backup

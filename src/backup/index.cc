@@ -62,6 +62,35 @@ proto::BackupEntry make_entry(TenantRecord record, const proto::TimelineCopy& co
   return entry;
 }
 
+/// Fails if replacing another cluster's `index` with `records` would drop a tenant, or a moved one's commits.
+Status check_is_restored(const proto::BackupIndex& index, const Records& records,
+                         const ExpiryPredicate& is_expired) {
+  const std::set<uint64_t> known_timelines = list_known_timelines(records);
+  const auto is_known = [&](const proto::BackupEntry& entry) {
+    return known_timelines.contains(entry.record().timeline());
+  };
+  // After a site recovery, the restored history of a deleted tenant can expire before the first backup.
+  const bool is_site_recovery = std::ranges::any_of(index.entries(), [&](const proto::BackupEntry& entry) {
+    return !entry.record().has_history_end() && is_known(entry);
+  });
+  for (const proto::BackupEntry& entry : index.entries()) {
+    const TenantRecord& record = entry.record();
+    if (!record.has_history_end()) {
+      if (is_known(entry)) continue;
+    } else if (record.state() != TenantRecord::DELETING || (is_site_recovery && is_expired(record)) ||
+               (is_known(entry) &&
+                find_restored_lsn(records, record.timeline()) >=
+                    (entry.copy().is_final() ? get_min_end_lsn(record.history_end()) : entry.copy().end_lsn()))) {
+      continue;
+    }
+    return make_error(StatusCode::kFailedPrecondition,
+                      "the bucket has the backup of another cluster, with tenant {:?}: restore it first, use "
+                      "another bucket, or discard it by deleting object {}{}",
+                      record.name(), kRootPrefix, kIndexKey);
+  }
+  return OkStatus();
+}
+
 }  // namespace
 
 Records list_histories(const proto::CatalogSnapshot& catalog) {
@@ -87,6 +116,20 @@ std::set<uint64_t> list_known_timelines(const Records& records) {
     timelines.insert(record.former_timelines().begin(), record.former_timelines().end());
   }
   return timelines;
+}
+
+uint64_t get_min_end_lsn(const proto::HistoryEnd& end) {
+  return end.lsn() + (end.tail_wal().empty() && end.tail_key().empty() ? 0 : 1);
+}
+
+uint64_t find_restored_lsn(const backup::Records& records, uint64_t timeline) {
+  if (const auto record = records.find(timeline); record != records.end())
+    return record->second.has_keepers() ? UINT64_MAX : get_min_end_lsn(record->second.history_end());
+  for (const auto& [child, record] : records) {
+    const auto parent = record.parent_timelines().find(child);
+    if (parent != record.parent_timelines().end() && parent->second == timeline) return record.start_lsn();
+  }
+  return 0;
 }
 
 Status select_tenants(const std::vector<std::string>& names, Records& records) {
@@ -195,7 +238,7 @@ Status pin_entries(const Bucket& bucket, uint64_t job_id, const proto::BackupInd
   return OkStatus();
 }
 
-StatusOr<IndexWriter> IndexWriter::open(const Bucket& bucket, uint64_t catalog_id, const Records& records) {
+StatusOr<IndexWriter> IndexWriter::open(const Bucket& bucket, uint64_t catalog_id, const Records& records, const ExpiryPredicate& is_expired) {
   IndexWriter writer;
   const uint64_t run_id = generate_random_id();
   // The collection of garbage removes the check objects, since no index lists them.
@@ -207,19 +250,9 @@ StatusOr<IndexWriter> IndexWriter::open(const Bucket& bucket, uint64_t catalog_i
     ASSIGN_OR_RETURN(writer.index_, decode_index(object->content));
     writer.etag_ = object->etag;
   }
-  const std::set<uint64_t> known_timelines = list_known_timelines(records);
-  for (const proto::BackupEntry& entry : writer.index_.entries()) {
-    const TenantRecord& record = entry.record();
-    if (writer.index_.catalog_id() == catalog_id || record.has_history_end() ||
-        known_timelines.contains(record.timeline()))
-      continue;
-    return make_error(StatusCode::kFailedPrecondition,
-                      "the bucket has the backup of another cluster, with tenant {:?}: restore it first, use "
-                      "another bucket, or discard it by deleting object {}{}",
-                      record.name(), kRootPrefix, kIndexKey);
-  }
-  // The other cluster's copy of a timeline may be longer than what this cluster has restored.
   if (writer.index_.catalog_id() != catalog_id) {
+    RETURN_IF_ERROR(check_is_restored(writer.index_, records, is_expired));
+    // The other cluster's copy of a timeline may be longer than what this cluster has restored.
     for (proto::BackupEntry& entry : *writer.index_.mutable_entries()) entry.mutable_copy()->clear_is_final();
   }
   writer.index_.set_catalog_id(catalog_id);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <map>
 #include <set>
 
@@ -12,11 +13,17 @@ namespace baton::backup {
 /// By timeline.
 using Records = std::map<uint64_t, proto::TenantRecord>;
 using Copies = std::map<uint64_t, proto::TimelineCopy>;
+/// Returns whether the retention of a deleted tenant has ended.
+using ExpiryPredicate = std::function<bool(const proto::TenantRecord&)>;
 
 /// Returns the active tenants of `catalog`, and the histories that its deletions retain.
 Records list_histories(const proto::CatalogSnapshot& catalog);
 /// Returns the timelines of `records`, and those that they have replaced.
 std::set<uint64_t> list_known_timelines(const Records& records);
+/// Returns a lower bound on the end of a history. Its tail can hold acknowledged commits.
+uint64_t get_min_end_lsn(const proto::HistoryEnd& end);
+/// Returns the position up to which `records` have `timeline`, or 0 if none shows that any longer.
+uint64_t find_restored_lsn(const Records& records, uint64_t timeline);
 /// Keeps the timelines of the tenants that have or had one of `names`, or all without a name. Returns
 /// NotFound for a name without a tenant.
 Status select_tenants(const std::vector<std::string>& names, Records& records);
@@ -47,8 +54,9 @@ Status pin_entries(const Bucket& bucket, uint64_t job_id, const proto::BackupInd
 /// The right to replace the index, until another writer calls `open`. Not thread-safe.
 class IndexWriter {
  public:
-  /// Refuses the index of another catalog, unless `records` continue all of its active tenants.
-  static StatusOr<IndexWriter> open(const Bucket& bucket, uint64_t catalog_id, const Records& records);
+  /// Refuses the index of another catalog, unless `records` continue all of its active and deleted tenants.
+  static StatusOr<IndexWriter> open(const Bucket& bucket, uint64_t catalog_id, const Records& records,
+      const ExpiryPredicate& is_expired = [](const proto::TenantRecord&) { return false; });
 
   /// Returns Aborted once another writer has taken over. After any other error, the write may have happened.
   Status write_index(proto::BackupIndex index);

@@ -5,6 +5,7 @@
 #include "backup/garbage.h"
 #include "catalog/timeline_records.h"
 #include "controller/backup/concurrency.h"
+#include "controller/tenant/retention.h"
 #include "controller/tenant/tenant_flush.h"
 #include "log_client/log_reader.h"
 
@@ -18,6 +19,10 @@ constexpr size_t kConcurrentTimelineCount = 32;
 constexpr int kMaxErrorCount = 3;
 /// NotFound means that a compaction, a split or a restore has deleted an object during the copy.
 constexpr int kMaxMissingObjectCount = 20;
+
+bool has_retention_ended(const TenantRecord& record) {
+  return !assess_retention({make_deletion(record)}, {}, get_unix_time_us()).front().is_retained;
+}
 
 Task<Status> copy_with_retries(BackupRun* run, uint64_t timeline) {
   for (int error_count = 0; run->get_records().contains(timeline);) {
@@ -40,7 +45,7 @@ Task<StatusOr<std::shared_ptr<BackupRun>>> BackupRun::begin(Cluster* cluster, pr
   CO_RETURN_IF_ERROR(co_await run->refresh_records());
   const uint64_t catalog_id = cluster->node.catalog->get_header().catalog_id();
   CO_ASSIGN_OR_RETURN(run->writer_, co_await call_bucket([&] {
-                        return backup::IndexWriter::open(run->bucket_, catalog_id, run->records_);
+                        return backup::IndexWriter::open(run->bucket_, catalog_id, run->records_, has_retention_ended);
                       }));
   run->adopt_committed_index();
   run->copies_ = run->committed_copies_;

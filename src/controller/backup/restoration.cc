@@ -48,20 +48,19 @@ std::set<uint64_t> list_present_timelines(const proto::CatalogSnapshot& catalog)
   return backup::list_known_timelines(records);
 }
 
-/// Returns a lower bound on the end of a history. Its tail can hold acknowledged commits.
-uint64_t get_min_end_lsn(const proto::HistoryEnd& end) {
-  return end.lsn() + (end.tail_wal().empty() && end.tail_key().empty() ? 0 : 1);
+/// Returns the timelines of the active tenants, and those that they have replaced.
+std::set<uint64_t> list_active_timelines(const proto::CatalogSnapshot& catalog) {
+  backup::Records records = backup::list_histories(catalog);
+  std::erase_if(records, [](const auto& entry) { return entry.second.has_history_end(); });
+  return backup::list_known_timelines(records);
 }
 
-/// Returns the position up to which this cluster has `timeline`, or 0 if no record shows that any longer.
-uint64_t find_restored_lsn(const backup::Records& records, uint64_t timeline) {
-  if (const auto record = records.find(timeline); record != records.end())
-    return record->second.has_keepers() ? UINT64_MAX : get_min_end_lsn(record->second.history_end());
-  for (const auto& [child, record] : records) {
-    const auto parent = record.parent_timelines().find(child);
-    if (parent != record.parent_timelines().end() && parent->second == timeline) return record.start_lsn();
-  }
-  return 0;
+Status check_is_active(const TenantRecord& record, const std::set<uint64_t>& active_timelines) {
+  if (active_timelines.contains(record.timeline())) return OkStatus();
+  return make_error(StatusCode::kFailedPrecondition,
+                    "this cluster has deleted its earlier restoration. Run `baton tenant undelete {0}`, or "
+                    "`baton tenant delete {0} --purge`, which destroys every commit that it has made in this cluster",
+                    record.name());
 }
 
 /// Fails if the backup has commits of the `present` timelines that an earlier restoration did not get.
@@ -71,13 +70,14 @@ Status check_no_later_commits(const backup::Bucket& bucket, const proto::BackupI
   ASSIGN_OR_RETURN(const auto tails, backup::read_wal_tails(bucket, present));
   for (const proto::BackupEntry& entry : present.entries()) {
     const TenantRecord& record = entry.record();
-    const uint64_t end_lsn = entry.copy().is_final() ? get_min_end_lsn(record.history_end())
+    const uint64_t end_lsn = entry.copy().is_final() ? backup::get_min_end_lsn(record.history_end())
                                                      : tails.at(record.timeline()).end.lsn();
-    if (end_lsn <= find_restored_lsn(records, record.timeline())) continue;
+    if (end_lsn <= backup::find_restored_lsn(records, record.timeline())) continue;
     return make_error(
         StatusCode::kAlreadyExists,
         "the backup has tenant {0:?} up to {1}, and this cluster's earlier restoration of it may lack "
-        "commits: run `baton tenant delete {0} --purge` first, or select other tenants with --tenant",
+        "commits. To keep this cluster's tenant, select others with --tenant. To replace it, first run "
+        "`baton tenant delete {0} --purge`, which destroys every commit that it has made in this cluster",
         record.name(), Lsn(end_lsn));
   }
   return OkStatus();
@@ -181,6 +181,7 @@ class Restoration {
     CO_ASSIGN_OR_RETURN(const auto catalog,
                         co_await cluster_.call_etcd(&catalog::read_catalog_with_deletions));
     const std::set<uint64_t> present_timelines = list_present_timelines(catalog);
+    const std::set<uint64_t> active_timelines = list_active_timelines(catalog);
     auto undeleted_timelines = select_undeleted_timelines(index_, names);
     adoptions_.clear();
     report_.Clear();
@@ -188,7 +189,10 @@ class Restoration {
     proto::BackupIndex present;
     for (const proto::BackupEntry& entry : index_.entries()) {
       if (present_timelines.contains(entry.record().timeline())) {
-        (*report_.add_entries() = backup::describe_copy(entry.record(), {})).set_state("present");
+        const Status status = undeleted_timelines[entry.record().name()] == entry.record().timeline()
+                                  ? check_is_active(entry.record(), active_timelines)
+                                  : OkStatus();
+        (*report_.add_entries() = backup::describe_copy(entry.record(), {}, status)).set_state("present");
         *present.add_entries() = entry;
         continue;
       }

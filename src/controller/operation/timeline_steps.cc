@@ -1,4 +1,5 @@
 // The operations that create a timeline: create, branch, undelete, restore and recover.
+#include "common/lost_data.h"
 #include "controller/operation/steps.h"
 #include "controller/tenant/retention.h"
 
@@ -49,6 +50,10 @@ Transition commit_replacement(const StepContext& context) {
   if (context.operation.has_restore()) replaced.mutable_history_end()->set_time_us(observations.time_us);
   transition.deletions.push_back(make_deletion(replaced));
   adopt_successor(*transition.tenant, observations);
+  if (context.operation.has_recovery()) {
+    (*transition.tenant->mutable_settings())[kDataLostAfterParameter] =
+        to_string(Lsn(observations.plan.start_lsn()));
+  }
   proto::TenantRecovery& result = *transition.operation.mutable_replacement() = observations.replacement;
   result.set_old_timeline(replaced.timeline());
   result.set_new_timeline(observations.plan.timeline());

@@ -164,11 +164,15 @@ def test_deleted_tenant_moves_to_another_cluster_once_its_trial_copy_is_purged(c
     cluster.create_tenant("depot")
     bucket.run_backup(cluster, "create")
     bucket.run_backup(bucket, "restore", "--tenant=depot", "--accept-data-loss")
+    bucket.run("tenant", "delete", "depot")
+    result = bucket.run_backup(bucket, "restore", "--tenant=depot", "--accept-data-loss", check=False)
+    assert result.returncode == 1 and "tenant undelete depot" in result.stderr
+    bucket.run("tenant", "undelete", "depot")
     [(xid,)] = cluster.query("SELECT pg_current_xact_id()::text", name="depot")
     cluster.run("tenant", "delete", "depot")
     wait_until(lambda: bucket.read_report(cluster, "create")["timelines"][0]["is_final"], "the final copy")
     assert 'another tenant "main"' in bucket.run_backup(bucket, "restore", "--tenant=main", check=False).stderr
-    assert "delete depot --purge" in bucket.run_backup(bucket, "restore", "--tenant=depot", check=False).stderr
+    assert "--purge`, which destroys" in bucket.run_backup(bucket, "restore", "--tenant=depot", check=False).stderr
     bucket.run("tenant", "delete", "depot", "--purge")
     wait_until(
         lambda: bucket.run_backup(bucket, "restore", "--tenant=depot", check=False).returncode == 0,

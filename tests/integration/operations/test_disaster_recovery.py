@@ -251,6 +251,36 @@ def test_recovery_keeps_commits_that_the_last_keeper_does_not_know_as_committed(
     load.check_durability()
 
 
+def test_transactions_that_a_recovery_loses_get_no_false_outcome(cluster):
+    def commit_with_token(token):
+        return cluster.query("SELECT baton.tag_transaction(%s), pg_current_xact_id()::text", [token])[0][1]
+
+    consume_xids = "DO $$ BEGIN FOR i IN 1..{} LOOP PERFORM pg_current_xact_id(); ROLLBACK; END LOOP; END $$"
+    commit_with_token("kept")
+    cluster.query(consume_xids.format(1))
+    cluster.run("tenant", "flush", "main")
+    stopped_ids = ["keeper-3", "pageserver-1", "pageserver-2", "blob-1"]
+    with cluster.connect() as connection:
+        # The commit must need no page from a page server.
+        connection.execute("BEGIN")
+        _, lost_xid = connection.execute("SELECT baton.tag_transaction('lost'), pg_current_xact_id()::text").fetchone()
+        kill_trees([cluster.get_node(node_id)["pid"] for node_id in stopped_ids])
+        connection.execute("COMMIT")
+    kill_trees([cluster.get_tenant()["primary"]["pid"], *(node["pid"] for node in cluster.list_nodes("keeper")[:2])])
+    for keeper_id in ("keeper-1", "keeper-2"):
+        shutil.rmtree(cluster.directory / "data" / keeper_id)
+    start_nodes(cluster, [*stopped_ids, "keeper-1", "keeper-2"])
+    for node_id in stopped_ids[1:]:
+        cluster.wait_until_up(node_id)
+
+    assert "--reset baton.data_lost_after" in cluster.run("tenant", "recover", "main", "--accept-data-loss").stdout
+    cluster.query(consume_xids.format(3000))
+    assert cluster.query("SELECT pg_xact_status(%s), baton.get_outcome('kept')", [lost_xid]) == [(None, "committed")]
+    with pytest.raises(psycopg.errors.ObjectNotInPrerequisiteState, match="is unknown"):
+        cluster.query("SELECT baton.get_outcome('lost')")
+    assert cluster.query("SELECT pg_xact_status(%s)", [commit_with_token("new")]) == [("committed",)]
+
+
 def test_old_writer_is_unreachable_when_its_agent_and_keepers_return(new_cluster):
     cluster = new_cluster
     url = cluster.start("--keepers", "5")
