@@ -129,7 +129,7 @@ class ReadHandlers {
     }
     thread_local const auto pages = std::make_unique_for_overwrite<char[]>(kMaxBlockCount * kPageSize);
     const TimelinePtr timeline = registry_.find_timeline(target.key);
-    if (timeline && !keys.empty()) timeline->heat.record_read(keys.front());
+    if (timeline) timeline->heat.record_reads(keys);
     std::vector<MissingRange> missing_ranges;
     const auto read = [&](ViewReader& reader, Lsn lsn) {
       return read_pages(reader, target.key, keys, lsn, pages.get());

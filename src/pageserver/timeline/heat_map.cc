@@ -11,12 +11,14 @@ constexpr uint32_t kMaxReadCount = 4095;
 
 }  // namespace
 
-void HeatMap::record_read(PageKey key) {
+void HeatMap::record_reads(std::span<const PageKey> keys) {
   const std::unique_lock lock(mutex_, std::try_to_lock);
   if (!lock) return;
-  key.block -= key.block % kRangePageCount;
-  uint32_t& count = read_counts_[key];
-  count = std::min(count + 1, kMaxReadCount);
+  for (PageKey key : keys) {
+    key.block -= key.block % kRangePageCount;
+    uint32_t& count = read_counts_[key];
+    count = std::min(count + 1, kMaxReadCount);
+  }
   while (read_counts_.size() > kMaxRangeCount) halve_counts();
 }
 

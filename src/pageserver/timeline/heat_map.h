@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <mutex>
+#include <span>
 #include <vector>
 
 #include "common/page_key.h"
@@ -10,7 +11,7 @@
 
 namespace baton::pageserver {
 
-/// Counts a shard's recent page requests by range of pages. The counts are halved every kHalfLife, and
+/// Counts a shard's recent page reads by range of pages. The counts are halved every kHalfLife, and
 /// whenever there are too many. Thread-safe.
 class HeatMap {
  public:
@@ -23,8 +24,9 @@ class HeatMap {
     uint32_t read_count = 0;
   };
 
-  /// Drops the request if another thread is using the map.
-  void record_read(PageKey key);
+  /// Counts each page, so that the result is independent of how a compute batches them. Drops the request if
+  /// another thread is using the map.
+  void record_reads(std::span<const PageKey> keys);
   /// Raises the counts to those of another page server's `ranges`.
   void merge_ranges(const std::vector<Range>& ranges);
   /// Returns the ranges that were read more than once, hottest first.
