@@ -217,13 +217,14 @@ TEST(DeletionSimulationTest, DetectsPlantedDataLoss) {
   for (const PlantedBug bug :
        {PlantedBug::kUnconditionalManifestWrite, PlantedBug::kCompactionOfEndedGeneration,
         PlantedBug::kCopyBeforeJoin, PlantedBug::kDeletionWithoutReferenceCheck,
-        PlantedBug::kExpiryIgnoresReplica}) {
+        PlantedBug::kExpiryIgnoresReplica, PlantedBug::kKeptLayerOfExpiredHistoryDeleted}) {
     expect_detection(bug, StatusCode::kDataLoss);
   }
 }
 
 TEST(DeletionSimulationTest, DetectsPlantedLeaks) {
-  for (const PlantedBug bug : {PlantedBug::kFailedDeletionRecorded, PlantedBug::kOrphansIgnored})
+  for (const PlantedBug bug : {PlantedBug::kFailedDeletionRecorded, PlantedBug::kOrphansIgnored,
+                               PlantedBug::kOmittedBaseNotUnlinked})
     expect_detection(bug, StatusCode::kResourceExhausted);
 }
 

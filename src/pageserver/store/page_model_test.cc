@@ -1,6 +1,7 @@
 // Compares reads at random LSNs with a model, through compactions, splits, branches and crashes.
 
 #include <random>
+#include <set>
 
 #include "pageserver/remote/branch.h"
 #include "pageserver/testing/test_shard.h"
@@ -76,12 +77,18 @@ struct Coverage {
   int pending_base_count = 0;
   int split_count = 0;
   int branch_count = 0;
+  /// Reads of a history object at a position whose base run it omits.
+  int thinned_history_count = 0;
+  int kept_history_layer_count = 0;
 };
 
 /// An owner and a follower of one shard. After a split or a branch they continue with one of the results.
 class Scenario {
  public:
-  Scenario(uint64_t seed, Coverage& coverage) : random_(seed), coverage_(coverage) {
+  /// With `has_long_history`, expiry, splits and branches are rare, so that history objects span many base
+  /// runs.
+  Scenario(uint64_t seed, bool has_long_history, Coverage& coverage)
+      : random_(seed), has_long_history_(has_long_history), coverage_(coverage) {
     for (Server& server : servers_) restart_server(server, /*loses_disk=*/true);
     get_owner().acquire();
   }
@@ -89,8 +96,9 @@ class Scenario {
   void run_step() {
     for (uint64_t count = draw(4); count > 0; --count) write_wal();
     for (Server& server : servers_) ingest_wal(*server.shard);
-    draw(12) == 0 ? inject_change() : run_task();
-    for (Server& server : servers_) ASSERT_NO_FATAL_FAILURE(compare_pages(*server.shard));
+    draw(has_long_history_ ? 60 : 12) == 0 ? inject_change() : run_task();
+    for (Server& server : servers_) ASSERT_NO_FATAL_FAILURE(compare_shard(*server.shard));
+    compare_history();
   }
 
  private:
@@ -158,7 +166,8 @@ class Scenario {
     } else if (choice == 16) {
       owner.offload_history();
     } else if (choice == 17) {
-      ASSERT_OK(draw(3) == 0 ? owner.collect_garbage() : owner.delete_unlinked_objects());
+      ASSERT_OK(draw(has_long_history_ ? 12 : 3) == 0 ? owner.collect_garbage()
+                                                      : owner.delete_unlinked_objects());
       get_follower().refresh();
     } else {
       for (Server& server : servers_) server.node->cache.sweep();
@@ -206,6 +215,7 @@ class Scenario {
   void replace_shard(const ShardKey& key) {
     ASSERT_OK(delete_shards(*bucket_, key_.timeline, key_.shard.count));
     key_ = key;
+    base_lsns_.clear();
     for (Server& server : servers_) {
       server.shard->layers.release_files();
       restart_server(server, /*loses_disk=*/false);
@@ -226,12 +236,34 @@ class Scenario {
     ingest_wal(*server.shard);
   }
 
-  void compare_pages(TestShard& shard) {
+  void compare_shard(TestShard& shard) {
     const ViewPtr view = shard.layers.make_view();
     coverage_.kept_layer_count +=
         static_cast<int>(!get_current_runs(view->runs).front()->get_bulk_layers().empty());
     coverage_.pending_base_count += static_cast<int>(view->pending_base != nullptr);
-    const Lsn lsn = draw(2) == 0 ? shard.lsn : draw_lsn(view->runs.front()->end_lsn, shard.lsn);
+    compare_pages(shard, view, draw(2) == 0 ? shard.lsn : draw_lsn(view->runs.front()->end_lsn, shard.lsn));
+  }
+
+  /// Reads what a branch at a position within the history objects would inherit.
+  void compare_history() {
+    const proto::Manifest& manifest = get_owner().stored.manifest;
+    for (const proto::RunInfo& run : manifest.runs()) {
+      if (run.is_base()) base_lsns_.insert(Lsn(run.end_lsn()));
+    }
+    if (manifest.history().empty()) return;
+    const Lsn lsn = draw_lsn(Lsn(manifest.history(0).start_lsn()), Lsn(manifest.runs(0).end_lsn()));
+    const RunInfoList runs = get_value(HistoryReader(*bucket_, manifest).read_runs(lsn));
+    // A new timeline has no entries in the value cache.
+    const auto view = std::make_shared<const View>(
+        View{TimelineId(random_()), key_.shard, decode_runs(runs, servers_[0].node->cache)});
+    const Run& base = *view->runs.front();
+    coverage_.thinned_history_count +=
+        static_cast<int>(base_lsns_.upper_bound(base.end_lsn) != base_lsns_.upper_bound(lsn));
+    coverage_.kept_history_layer_count += static_cast<int>(!base.get_bulk_layers().empty());
+    compare_pages(get_owner(), view, lsn);
+  }
+
+  void compare_pages(TestShard& shard, const ViewPtr& view, Lsn lsn) {
     const uint32_t relation = 1 + draw(kRelationCount);
     for (uint32_t block = kFirstBlock; block < kEndBlock; ++block) {
       const PageKey page = make_page_key(block, relation);
@@ -243,23 +275,37 @@ class Scenario {
   }
 
   std::mt19937_64 random_;
+  bool has_long_history_;
   Coverage& coverage_;
   BucketPtr bucket_ = std::make_shared<object_store::MemoryStore>();
   ShardKey key_{kFamily, {}};
   Model model_;
+  /// The positions of all base runs that the shard has had.
+  std::set<Lsn> base_lsns_;
   /// The owner, then the follower.
   std::array<Server, 2> servers_;
 };
 
-TEST(PageModelTest, ReadsMatchTheModel) {
-  constexpr int kSeedCount = 12;
-  Coverage coverage;
-  const int first_seed = kSeedCount * GTEST_FLAG_GET(random_seed);
-  for (int seed = first_seed; seed < first_seed + kSeedCount; ++seed) {
-    Scenario scenario(seed, coverage);
+void run_scenarios(int seed_count, bool has_long_history, Coverage& coverage) {
+  const int first_seed = seed_count * GTEST_FLAG_GET(random_seed);
+  for (int seed = first_seed; seed < first_seed + seed_count; ++seed) {
+    Scenario scenario(seed, has_long_history, coverage);
     for (int step = 0; step < 400; ++step)
       ASSERT_NO_FATAL_FAILURE(scenario.run_step()) << "seed=" << seed << " step=" << step;
   }
+}
+
+TEST(PageModelTest, ReadsOfThinnedHistoryMatchTheModel) {
+  Coverage coverage;
+  ASSERT_NO_FATAL_FAILURE(run_scenarios(6, /*has_long_history=*/true, coverage));
+
+  EXPECT_GT(coverage.thinned_history_count, 100);
+  EXPECT_GT(coverage.kept_history_layer_count, 100);
+}
+
+TEST(PageModelTest, ReadsMatchTheModel) {
+  Coverage coverage;
+  ASSERT_NO_FATAL_FAILURE(run_scenarios(12, /*has_long_history=*/false, coverage));
 
   EXPECT_GT(coverage.kept_layer_count, 500);
   EXPECT_GT(coverage.pending_base_count, 200);

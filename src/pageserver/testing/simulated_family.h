@@ -18,6 +18,8 @@ enum class PlantedBug {
   kExpiryIgnoresReplica,
   kFailedDeletionRecorded,
   kOrphansIgnored,
+  kKeptLayerOfExpiredHistoryDeleted,
+  kOmittedBaseNotUnlinked,
 };
 
 /// The catalog's and the keepers' state of a tenant.
@@ -50,6 +52,9 @@ class SimulatedFamily {
   Status upload_layer(const ShardKey& key, uint64_t generation, proto::RunInfo& run) {
     proto::LayerInfo& layer = *run.add_layers();
     layer.set_object_key(make_layer_key(to_string(key), {Lsn(run.end_lsn()), generation}, ++layer_count_));
+    layer.set_id(layer_count_);
+    // The sizes decide which base runs the history omits.
+    layer.set_raw_bytes(scheduler.draw_integer(run.is_base() ? kMiB : 128 * kKiB));
     layer.set_first_key(std::string(sizeof(PageKey), '\0'));
     layer.set_last_key(layer.first_key());
     return store.put(layer.object_key(), "");

@@ -104,9 +104,19 @@ class SimulatedOwner {
       step.run.clear_layers();
       step.start_key = decode_key(manifest.pending_runs(0).next_key());
     }
+    if (step.run.is_base()) add_kept_layers(step.run);
     RETURN_IF_ERROR(family_.upload_layer(key_, step.generation, step.run));
     compaction_step_ = std::move(step);
     return OkStatus();
+  }
+
+  void add_kept_layers(proto::RunInfo& base) {
+    for (const proto::RunInfo& input :
+         get_inherited_runs(owner_.get_manifest().runs(), Lsn(base.end_lsn()))) {
+      for (const proto::LayerInfo& layer : input.layers()) {
+        if (draw_boolean(30)) *base.add_layers() = layer;
+      }
+    }
   }
 
   Status commit_compaction(CompactionStep step) {
@@ -131,18 +141,40 @@ class SimulatedOwner {
     const Lsn reader_lsn(tenant_.replica_lsn);
     if (count_history_layers(manifest, reader_lsn) == 0) return OkStatus();
     if (!offload_history(family_.store, key_, reader_lsn, manifest, get_time_us()).ok()) return OkStatus();
+    if (family_.bug == PlantedBug::kOmittedBaseNotUnlinked) {
+      auto& objects = *manifest.mutable_unlinked_objects();
+      objects.erase(
+          std::remove_if(objects.begin() + owner_.get_manifest().unlinked_objects_size(), objects.end(),
+                         [](const auto& object) { return !is_history_key(object.key()); }),
+          objects.end());
+    }
     return commit_manifest(std::move(manifest));
   }
 
   Status delete_unlinked_objects(int64_t delay_us) {
     const std::vector<std::string> keys = owner_.get_deletable_keys(get_time_us(), delay_us);
     if (keys.empty()) return OkStatus();
+    if (family_.bug == PlantedBug::kKeptLayerOfExpiredHistoryDeleted)
+      RETURN_IF_ERROR(delete_kept_layers(keys));
     const Status status = family_.bug == PlantedBug::kDeletionWithoutReferenceCheck
                               ? family_.store.remove(keys)
                               : remove_unreferenced_objects(family_.store, owner_.get_family(), keys,
                                                             family_.draw_creation_cutoff_time_us());
     if (!status.ok() && family_.bug != PlantedBug::kFailedDeletionRecorded) return OkStatus();
     return commit_manifest(owner_.propose_deletion_record(keys.size()));
+  }
+
+  /// Deletes the layers that a history object among `keys` shares with the manifest's runs.
+  Status delete_kept_layers(const std::vector<std::string>& keys) {
+    const auto listed_keys = get_layer_keys(owner_.get_manifest().runs());
+    for (const std::string& key : keys) {
+      if (!is_history_key(key)) continue;
+      const proto::History history = read_history(family_.store, key).value_or(proto::History());
+      for (const std::string& layer_key : get_layer_keys(history.runs())) {
+        if (listed_keys.contains(layer_key)) RETURN_IF_ERROR(family_.store.remove({layer_key}));
+      }
+    }
+    return OkStatus();
   }
 
   SimulatedFamily& family_;
