@@ -67,5 +67,8 @@ with the chosen layout. With the image file, before its fix, it had 6.6% and 592
 - The first version stored every miss in a full cache. That wrote 14 kB per page, so admission on the second download came back.
 - An index summary numbers blocks within a segment, and the reader's buffers were identified by that number. Reads returned another
   block. The unit test read pages in order and missed it; page verification with a 64 kB index cache found it.
+- The heat map counted a request once, for its first page, so a range's rank depended on how the compute batched its prefetches. It now
+  counts pages. The test of a follower's warming had timed out in two of four runs, and then passed four of four. That test also assumed that
+  the owner serves all reads, but a compute prefers the follower once the owner has been slow. A follower's own counts are still lost with it.
 - The model test first found three of nine planted bugs, because the garbage estimate rejected most unsafe layers by accident. It now
   also runs with thresholds that keep every permitted layer, and finds eight. It misses keeping a layer that a step has partly rewritten.

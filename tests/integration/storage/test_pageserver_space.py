@@ -71,12 +71,13 @@ def test_empty_follower_caches_the_hot_pages_of_data_that_exceeds_its_cache(new_
     cluster.query("VACUUM ANALYZE item", name=TENANT)
     cluster.run("tenant", "flush", TENANT)
     follower_id = cluster.get_tenant(TENANT)["pageservers"][1]
+    # A compute prefers the follower once the owner has been slow, and only the owner's heat map survives.
+    cluster.kill_node(follower_id, wipe=True)
     for _ in range(5):
         # These rows exceed shared_buffers, and are in the layers that a follower would download last.
         hot_rows = cluster.query(
             "SELECT substr(payload, 100, 16) FROM item WHERE id BETWEEN 9000 AND 15000", name=TENANT
         )
-    cluster.kill_node(follower_id, wipe=True)
     cluster.start_node(follower_id)
     cluster.wait_until_up(follower_id)
 
