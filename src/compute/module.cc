@@ -30,6 +30,7 @@
 #include "compute/sql/allowed_extensions.h"
 #include "compute/sql/commit_visibility.h"
 #include "compute/sql/extension_privileges.h"
+#include "compute/memory_limit_error.h"
 #include "compute/sql/lost_transaction.h"
 #include "compute/sql/missing_tokens.h"
 #include "compute/sql/outcomes.h"
@@ -74,6 +75,7 @@ void init_compute() {
   init_allowed_extensions();
   init_extension_privileges();
   init_lost_transactions();
+  init_memory_limit_error();
   init_outcomes();
   init_positions();
   init_token_dumps();

@@ -46,7 +46,7 @@ def test_tenant_with_undecodable_wal_is_refused_while_others_work(cluster):
 def test_backend_that_exceeds_the_memory_limit_is_terminated_alone(new_cluster):
     new_cluster.start(node_options={"agent.max_private_memory": "256MB"})
     with new_cluster.connect() as other_connection, new_cluster.connect() as connection:
-        with pytest.raises(psycopg.OperationalError):
+        with pytest.raises(psycopg.OperationalError, match="exceeds its memory limit"):
             connection.execute("DO $$ DECLARE value text := repeat('x', 400000000); BEGIN PERFORM pg_sleep(60); END $$")
         assert connection.closed
         assert other_connection.execute("SELECT baton.get_term()").fetchone() == (1,)
