@@ -86,6 +86,42 @@ OTHER_READS = [
     "SET LOCAL debug_parallel_query = on; SELECT count(*), sum(value) FROM $table WHERE {}",
 ]
 ISOLATION_LEVELS = ["READ COMMITTED"] * 5 + ["REPEATABLE READ"] * 4 + ["SERIALIZABLE"]
+# A partitioned table with TOAST values, and a table that references it.
+CREATE_RELATED_TABLES = f"""
+CREATE TABLE $table (id int PRIMARY KEY, number int, location point, tags int[], value int, body text STORAGE EXTERNAL)
+  PARTITION BY RANGE (id);
+CREATE TABLE $table_low PARTITION OF $table FOR VALUES FROM (MINVALUE) TO (100) WITH (autovacuum_enabled = off);
+CREATE TABLE $table_high PARTITION OF $table DEFAULT WITH (autovacuum_enabled = off, fillfactor = 70);
+{INSERT.format('2, 400, 2')}; UPDATE $table SET body = repeat('a', 3000) WHERE {KEY_CONDITION};
+CREATE TABLE $table_child (id int PRIMARY KEY REFERENCES $table ON UPDATE CASCADE) WITH (autovacuum_enabled = off);
+INSERT INTO $table_child VALUES (152)
+"""
+RELATED_CHANGES = [
+    "UPDATE $table SET body = repeat('b', 3000) WHERE id = 152",
+    "UPDATE $table SET id = 1 WHERE id = 152",
+    "DELETE FROM $table_child",
+    INSERT.format("153, 153") + "; INSERT INTO $table_child VALUES (154)",
+    # The old version's xmax is a multixact.
+    "SELECT FROM $table WHERE id = 152 FOR KEY SHARE; SAVEPOINT nested; UPDATE $table SET value = 1 WHERE id = 152",
+]
+# A handled error sends no message, so only the stamps can delay the reply.
+CATCH_VIOLATION = """SET LOCAL test.result = 'ok'; DO $$ BEGIN {}; EXCEPTION WHEN integrity_constraint_violation
+                     THEN SET LOCAL test.result = 'violation'; END $$; SHOW test.result"""
+RELATED_READS = [
+    f"SELECT id, value, md5(body) FROM $table WHERE {KEY_CONDITION} ORDER BY id",
+    "SELECT count(*) FROM $table WHERE id < 100",
+    "SELECT id FROM $table_child ORDER BY id",
+]
+RELATED_LOCKING_READS = [
+    "SELECT value, md5(body) FROM $table WHERE id = 152 FOR UPDATE SKIP LOCKED",
+    CATCH_VIOLATION.format("DELETE FROM $table WHERE id = 152"),
+    CATCH_VIOLATION.format("INSERT INTO $table_child VALUES (152)"),
+    CATCH_VIOLATION.format("INSERT INTO $table_child VALUES (153)"),
+    "MERGE INTO $table USING (VALUES (152)) source (key) ON id = key WHEN MATCHED AND value = 0"
+    " THEN UPDATE SET number = 0 RETURNING md5(body)",
+]
+
+table_counter, marker_counter = itertools.count(), itertools.count()
 
 
 def generate_reads(generator, index_condition):
@@ -98,7 +134,7 @@ def generate_reads(generator, index_condition):
 
 
 def generate_scenarios(generator):
-    """Yields each table's index, its lost change and its steps, which are lists of concurrent statements."""
+    """Yields each table's definition, its lost change and its steps, which are lists of concurrent statements."""
     for change, cleanups in itertools.product(CHANGES, [[LOCK_NEIGHBORS], [PRUNE], [VACUUM], [FREEZE, FREEZE], None]):
         index, index_condition = generator.choice(INDEXES)
         if cleanups is None:
@@ -108,7 +144,19 @@ def generate_scenarios(generator):
         steps += [generate_reads(generator, index_condition)] * 2
         if generator.random() < 0.25:
             steps += [[generator.choice(BLOCKING_STATEMENTS)], generate_reads(generator, index_condition)]
-        yield index, change, steps
+        definition = f"""CREATE TABLE $table (id int PRIMARY KEY, number int, location point, tags int[], value int)
+                           WITH (autovacuum_enabled = off, fillfactor = 70);
+                         {INSERT.format('2, 400, 2')}; CREATE INDEX ON $table USING {index}"""
+        yield definition, change, steps
+
+
+def generate_related_scenarios(generator):
+    """Like generate_scenarios, for CREATE_RELATED_TABLES."""
+    for change, locking_read in itertools.product(RELATED_CHANGES, RELATED_LOCKING_READS):
+        scan = generator.choice(["seqscan", "indexscan", "bitmapscan"])
+        reads = [f"BEGIN; SET LOCAL enable_{scan} = on; {query}; ROLLBACK" for query in [*RELATED_READS, locking_read]]
+        cleanups = [LOCK_NEIGHBORS, *(f"{vacuum}, $table_child" for vacuum in (PRUNE, VACUUM, FREEZE))]
+        yield CREATE_RELATED_TABLES, change, [[generator.choice(cleanups)], [generator.choice(cleanups)], reads, reads]
 
 
 def wait_for_statements(cluster, markers):
@@ -132,7 +180,8 @@ def read_reply(connection):
 
 
 @pytest.mark.parametrize("seed", range(SEED_COUNT))
-def test_released_replies_agree_with_the_surviving_history(shared_cluster, seed):
+@pytest.mark.parametrize("generate_cases", [generate_scenarios, generate_related_scenarios])
+def test_released_replies_agree_with_the_surviving_history(shared_cluster, generate_cases, seed):
     url = shared_cluster.get_url(admin=True)
     options = "-c log_min_duration_statement=0 -c jit=off -c min_parallel_index_scan_size=0"
     options += " -c enable_seqscan=off -c enable_indexscan=off -c enable_bitmapscan=off"
@@ -144,12 +193,9 @@ def test_released_replies_agree_with_the_surviving_history(shared_cluster, seed)
         client, writers, requests_by_step = connect(), [], {}
         for extension in ("bloom", "pg_buffercache", "pg_prewarm"):
             client.execute(f"CREATE EXTENSION IF NOT EXISTS {extension}")
-        markers = (f"/* {seed}:{number} */" for number in itertools.count())
-        for table_index, (index, change, steps) in enumerate(generate_scenarios(random.Random(seed))):
-            table = f"items_{seed}_{table_index}"
-            definition = f"""CREATE TABLE $table (id int PRIMARY KEY, number int, location point, tags int[], value int)
-                               WITH (autovacuum_enabled = off, fillfactor = 70);
-                             {INSERT.format('2, 400, 2')}; CREATE INDEX ON $table USING {index}"""
+        markers = (f"/* {seed}:{number} */" for number in marker_counter)
+        for definition, change, steps in generate_cases(random.Random(seed)):
+            table = f"items_{next(table_counter)}"
             client.execute(definition.replace("$table", table))
             writers.append((connect(), next(markers), change.replace("$table", table)))
             for step_index, statements in enumerate(steps):
@@ -157,7 +203,7 @@ def test_released_replies_agree_with_the_surviving_history(shared_cluster, seed)
                     (connect(), next(markers), statement.replace("$table", table)) for statement in statements
                 )
             # An index build bypasses shared buffers, and a later read of its pages could wait for the flush.
-            client.execute(f"SELECT pg_prewarm(indexrelid) FROM pg_index WHERE indrelid = '{table}'::regclass")
+            client.execute(f"SELECT pg_prewarm(oid) FROM pg_class WHERE relkind = 'i' AND oid > '{table}'::regclass")
         for writer, _, change in writers:
             writer.execute(f"BEGIN; {change}")
         xids = [get_value(writer, "SELECT pg_current_xact_id()") for writer, _, _ in writers]
