@@ -36,6 +36,11 @@ groups:
         for: 1m
         labels: {severity: critical}
         annotations: {summary: "{{ $labels.tenant }} uses {{ $value | humanizePercentage }} of its log quota"}
+      - alert: BatonStorageQuotaNearlyFull
+        expr: max by (tenant) (baton_tenant_storage_quota_usage_ratio) >= 0.8
+        for: 1m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.tenant }} uses {{ $value | humanizePercentage }} of its storage quota"}
       - alert: BatonWritesThrottled
         expr: baton_compute_is_throttled == 1
         for: 2m

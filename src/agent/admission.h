@@ -7,6 +7,7 @@
 #include <memory>
 #include <optional>
 #include <string>
+#include <utility>
 
 #include "common/status.h"
 #include "runtime/async.h"
@@ -27,7 +28,8 @@ class ResourcePool {
   /// Returns its resources to the pool when it is destroyed.
   struct Reservation {
     uint16_t port = 0;
-    uint64_t shared_buffers_bytes = 0;
+    /// Only resize_reservation changes it.
+    mutable uint64_t shared_buffers_bytes = 0;
     /// Whether both the memory budget and the available memory covered this reservation.
     bool is_within_budget = false;
   };
@@ -39,6 +41,11 @@ class ResourcePool {
   /// replaces one with `replaced_bytes` of buffers may exceed max_compute_count and reuses that memory.
   StatusOr<std::shared_ptr<const Reservation>> reserve(std::optional<uint64_t> shared_buffers_bytes,
                                                        std::optional<uint64_t> replaced_bytes = std::nullopt);
+
+  void resize_reservation(const Reservation& reservation, uint64_t shared_buffers_bytes) {
+    reserved_bytes_ +=
+        shared_buffers_bytes - std::exchange(reservation.shared_buffers_bytes, shared_buffers_bytes);
+  }
 
   [[nodiscard]] Status check_capacity() const;
   /// Whether the reservations exceed the memory budget.

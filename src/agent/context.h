@@ -12,6 +12,7 @@
 #include "agent/process/control_group.h"
 #include "agent/process/process_reaper.h"
 #include "agent/process/tenant_logs.h"
+#include "agent/usage/usage_meter.h"
 #include "common/postgres_runtime.h"
 #include "consensus/swap_policy.h"
 #include "log_client/log_watcher.h"
@@ -42,6 +43,7 @@ struct Context {
   MachineEnvironment environment{runtime, reaper};
   TenantLogs tenant_logs{node};
   ComputeMonitor monitor{node};
+  UsageMeter usage_meter{node};
   MachineMonitor machine_monitor{node};
   CapacityCheck capacity_check{node};
   /// Without it, computes get no control groups.

@@ -127,7 +127,7 @@ Task<Status> Replica::start_compute(FallbackSettings fallback_settings) {
 
   const StartQueue::Permit permit = co_await context_.start_queue.acquire(kStartPriority);
   CO_ASSIGN_OR_RETURN(auto reservation,
-                      context_.resources.reserve(find_shared_buffers_bytes(*tenant_, fallback_settings)));
+                      context_.resources.reserve(find_initial_buffers_bytes(*tenant_, fallback_settings)));
   CO_ASSIGN_OR_RETURN(auto startup, co_await fetch_startup_archive(&context_.node, tenant_, commit_lsn, true,
                                                                    kArchiveTimeout));
   if (is_stopped_) co_return absl::CancelledError();

@@ -50,6 +50,7 @@ class AgentService : public node::Service {
   Status start(node::Node& node) override;
   void collect_metrics(metrics::Snapshot& snapshot) const override {
     context_->monitor.collect_metrics(snapshot);
+    context_->usage_meter.collect_metrics(snapshot);
   }
   [[nodiscard]] Status check_health() const override { return context_->disk_status; }
   Task<> stop() override;
@@ -235,7 +236,7 @@ void AgentService::add_handlers(node::Node& node) {
   node.router->add_handler<proto::KeepSpareRequest>(
       [this](const rpc::Responder& responder, proto::KeepSpareRequest&& request, std::string_view) {
         const SupervisorPtr supervisor = find_supervisor(request.timeline());
-        const Status status = supervisor ? supervisor->keep_spare(request.warm_cache_plan())
+        const Status status = supervisor ? supervisor->keep_spare(request)
                                          : absl::NotFoundError("the agent is not a candidate of the tenant");
         status.ok() ? responder.reply(proto::Empty()) : responder.fail(status);
       });
@@ -487,6 +488,7 @@ Task<> AgentService::run_housekeeping() {
       return true;
     });
     context_->monitor.expire_entries();
+    context_->usage_meter.expire_entries();
     // A hung disk also blocks run_disk_checks.
     if (const Status status = disk_monitor_->check_health(); !status.ok()) update_disk_status(status);
     const proto::ComputeList list = list_computes(TimelineId());

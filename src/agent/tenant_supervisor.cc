@@ -164,7 +164,7 @@ Task<proto::TermEnd> TenantSupervisor::wait_for_term_end(Term term) {
   co_return end;
 }
 
-Status TenantSupervisor::keep_spare(const std::string& warm_cache_plan) {
+Status TenantSupervisor::keep_spare(const proto::KeepSpareRequest& request) {
   RETURN_IF_ERROR(check_can_elect());
   RETURN_IF_ERROR(environment_->get_error());
   // The spare has become this agent's primary.
@@ -175,7 +175,7 @@ Status TenantSupervisor::keep_spare(const std::string& warm_cache_plan) {
           if (const auto self = weak_self.lock()) self->request_replacement(term, reason, {});
         });
   }
-  return standby_->renew(tenant_, warm_cache_plan);
+  return standby_->renew(tenant_, request);
 }
 
 bool TenantSupervisor::stop_spares() {
@@ -303,7 +303,7 @@ void TenantSupervisor::collect_running_primary() {
   if (!cause->ok() && !absl::IsAborted(*cause)) handle_crash(term, *cause);
   count_term_end(cause->ok() ? "suspended" : (crashed_term_ == term ? "crashed" : "fenced"));
   context_.node.events->record_event(timeline_, cause->ok() ? "suspension" : "term_end",
-                                     cause->ok() ? "no client was connected" : std::string(cause->message()),
+                                     cause->ok() ? "no client was active" : std::string(cause->message()),
                                      term);
   policy_.handle_writer_end(term, *cause);
   ended_term_ = term;

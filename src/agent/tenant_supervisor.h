@@ -37,7 +37,7 @@ class TenantSupervisor : public std::enable_shared_from_this<TenantSupervisor> {
   Task<StatusOr<proto::Writer>> start_primary(Term replaces_term, std::string reason,
                                               consensus::DrainOptions drain);
   Task<proto::TermEnd> wait_for_term_end(Term term);
-  Status keep_spare(const std::string& warm_cache_plan);
+  Status keep_spare(const proto::KeepSpareRequest& request);
   /// Returns whether there was a spare.
   bool stop_spares();
   /// Returns the error of a recent start, unless some agent's primary has been ready since.

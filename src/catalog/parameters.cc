@@ -48,6 +48,8 @@ constexpr std::array kRefusals = {
     Refusal{"baton.configuration_version", kSetByAgent},
     Refusal{"baton.reserved_disk", kSetByAgent},
     Refusal{"baton.max_idle_memory", kSetByAgent},
+    Refusal{"baton.min_buffers", "use the option --memory MIN..MAX"},
+    Refusal{"baton.storage_quota", "use the option --storage-quota"},
     Refusal{"baton.xid_stop_margin", kSetByAgent},
     Refusal{"ssl*", "proxies terminate TLS"},
     Refusal{"baton.tenant", kSetByProxy},

@@ -36,6 +36,12 @@ std::optional<uint64_t> find_buffers_bytes(const proto::TenantRecord& tenant) {
   return tenant.default_buffers_bytes() != 0 ? std::optional(tenant.default_buffers_bytes()) : std::nullopt;
 }
 
+std::optional<uint64_t> find_min_buffers_bytes(const proto::TenantRecord& tenant) {
+  const std::optional<uint64_t> max_bytes = find_buffers_bytes(tenant);
+  if (tenant.min_memory_bytes() == 0) return max_bytes;
+  return std::min(tenant.min_memory_bytes() / 2 / kMiB * kMiB, max_bytes.value_or(UINT64_MAX));
+}
+
 std::optional<uint64_t> find_non_buffer_memory_bytes(const proto::TenantRecord& tenant) {
   const uint64_t buffers_bytes = find_buffers_bytes(tenant).value_or(0);
   if (tenant.memory_limit_bytes() <= buffers_bytes) return std::nullopt;

@@ -9,6 +9,7 @@ struct Options {
   Json arguments = Json::object();
   bool is_json = false;
   bool lists_all = false;
+  uint32_t max_query_count = 20;
 };
 
 template <class Value>
@@ -67,9 +68,28 @@ Status print_audit_log(ApiClient& api, const Options& options) {
   return OkStatus();
 }
 
+Status print_usage(ApiClient& api, const Options& options) {
+  ASSIGN_OR_RETURN(const Json rows, api.list_items("/v1/usage", "usage", options.arguments));
+  std::vector<std::string> columns = {"hour",          "project",          "tenant",    "compute_seconds",
+                                      "cpu_seconds",   "memory_gib_hours", "wal_bytes", "current_bytes",
+                                      "retained_bytes"};
+  if (!options.arguments.contains("hourly")) std::erase(columns, "hour");
+  if (options.arguments.contains("by_project")) std::erase(columns, "tenant");
+  options.is_json ? print_json(rows) : print_table(rows, columns);
+  return OkStatus();
+}
+
+Status print_queries(ApiClient& api, const Options& options) {
+  ASSIGN_OR_RETURN(Json document, api.send_request("GET", make_tenant_path(options.name, "/queries"),
+                                                   {{"limit", options.max_query_count}}));
+  options.is_json ? print_json(document["queries"])
+                  : print_table(document["queries"], {"seconds", "percent", "main_state", "query"});
+  return OkStatus();
+}
+
 }  // namespace
 
-void add_api_commands(CLI::App& app, CommandLine& command_line) {
+void add_api_commands(CLI::App& app, CLI::App& tenant, CommandLine& command_line) {
   const auto options = std::make_shared<Options>();
   const auto add_command = [&](CLI::App& parent, const char* name, const char* description,
                                Status (*action)(ApiClient&, const Options&)) {
@@ -105,6 +125,24 @@ void add_api_commands(CLI::App& app, CommandLine& command_line) {
   add_duration_argument(audit, "--since", "since_seconds", options->arguments,
                         "Only entries of this recent period");
   audit->add_flag("--json", options->is_json, "Print JSON, with the old and new values");
+
+  CLI::App* usage =
+      add_command(app, "usage", "Show the CPU time, memory, WAL and storage of each tenant", print_usage);
+  add_argument<std::string>(usage, "tenant", options->arguments, "Only the tenants of this name");
+  add_argument<std::string>(usage, "project", options->arguments, "Only the tenants of this project");
+  add_duration_argument(usage, "--since", "since_seconds", options->arguments,
+                        "The period, extended to the start of an hour (default 24h)");
+  usage->add_flag_callback(
+      "--hourly", [options] { options->arguments["hourly"] = true; }, "One row per hour");
+  usage->add_flag_callback(
+      "--by-project", [options] { options->arguments["by_project"] = true; }, "One row per project");
+  usage->add_flag("--json", options->is_json, "Print JSON");
+
+  CLI::App* queries =
+      add_command(tenant, "queries", "Show the most expensive statements of the last hour", print_queries);
+  queries->add_option("NAME", options->name)->required();
+  queries->add_option("--limit", options->max_query_count, "The number of statements (default 20)");
+  queries->add_flag("--json", options->is_json, "Print JSON, with the time of each kind of wait");
 }
 
 }  // namespace baton::cli

@@ -60,7 +60,7 @@ void add_creation_options(CLI::App* command, proto::TenantOptions& options, uint
 /// Returns what `baton status --json` prints.
 cluster_status::Json make_status_document(ClusterClient& cluster);
 
-void add_api_commands(CLI::App& app, CommandLine& command_line);
+void add_api_commands(CLI::App& app, CLI::App& tenant, CommandLine& command_line);
 void add_cluster_commands(CLI::App& app, CommandLine& command_line);
 void add_credentials_command(CLI::App& app, CommandLine& command_line);
 void add_rotation_commands(CLI::App& app, CommandLine& command_line);

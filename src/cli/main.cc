@@ -27,7 +27,7 @@ int run_command(int argument_count, char** arguments) {
   add_export_wal_command(tenant, command_line);
   add_import_command(tenant, command_line);
   add_cutover_command(tenant, command_line);
-  add_api_commands(app, command_line);
+  add_api_commands(app, tenant, command_line);
   add_node_commands(app, command_line);
   add_monitoring_commands(app, tenant, command_line);
   add_recovery_commands(app, tenant, command_line);

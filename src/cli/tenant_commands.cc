@@ -109,9 +109,24 @@ void add_tenant_options(CLI::App* command, proto::TenantOptions& options) {
       ->add_option_function<std::string>(
           "--memory",
           [&options](const std::string& text) {
-            options.set_memory_limit_bytes(get_or_throw("--memory", parse_size(text)));
+            const size_t dots_index = text.find("..");
+            const bool is_range = dots_index != std::string::npos;
+            options.set_memory_limit_bytes(
+                get_or_throw("--memory", parse_size(text.substr(is_range ? dots_index + 2 : 0))));
+            if (!is_range) return;
+            options.set_min_memory_bytes(get_or_throw("--memory", parse_size(text.substr(0, dots_index))));
+            if (options.min_memory_bytes() == 0) throw CLI::ValidationError("--memory", "MIN must not be 0");
           },
-          "Memory limit of each compute, half of it for shared_buffers; 0 is no limit")
+          "Memory limit of each compute, half of it for shared_buffers; 0 is no limit. In a range, it "
+          "follows the working set")
+      ->type_name("SIZE|MIN..MAX");
+  command
+      ->add_option_function<std::string>(
+          "--storage-quota",
+          [&options](const std::string& text) {
+            options.set_storage_quota_bytes(get_or_throw("--storage-quota", parse_size(text)));
+          },
+          "Limit on the size of all tables and indexes; 0 is no limit (default)")
       ->type_name("SIZE");
   command
       ->add_option_function<std::string>(

@@ -8,6 +8,7 @@
 #include <span>
 
 #include "common/units.h"
+#include "compute/buffer_expiry.h"
 
 #include "compute/worker_sleep.h"
 
@@ -65,7 +66,10 @@ int count_used_buffers(int known_count) {
   return used_count;
 }
 
-bool uses_huge_pages() { return huge_pages != HUGE_PAGES_OFF && size_t{BLCKSZ} * NBuffers > kMinUsedBytes; }
+bool uses_huge_pages() {
+  return huge_pages != HUGE_PAGES_OFF && !is_buffer_expiry_enabled() &&
+         size_t{BLCKSZ} * NBuffers > kMinUsedBytes;
+}
 
 uintptr_t get_buffer_address(size_t index) {
   return reinterpret_cast<uintptr_t>(BufferBlocks) + index * BLCKSZ;

@@ -1,4 +1,5 @@
 #include "compute/agent_login.h"
+#include "compute/buffer_expiry.h"
 #include "compute/client_admission.h"
 #include "compute/control/clean_stop.h"
 #include "compute/control/control_session.h"
@@ -40,6 +41,7 @@
 #include "compute/start_gate.h"
 #include "compute/statistics.h"
 #include "compute/storage/storage.h"
+#include "compute/storage/storage_quota.h"
 
 #include "compute/postgres_api.h"
 
@@ -82,6 +84,7 @@ void init_compute() {
   init_missing_tokens();
   init_full_disk_handling();
   init_storage();
+  init_storage_quota();
   init_statistics();
   define_replay_settings();
   init_control_sessions();
@@ -93,6 +96,7 @@ void init_compute() {
     init_replay_progress();
     init_wal_receiver();
     init_requirement_replay();
+    init_buffer_expiry();
     return;
   }
   init_quorum_flush();
@@ -110,6 +114,7 @@ void init_compute() {
   init_undelivered_changes();
   register_proposer_worker();
   init_requirement_recorder();
+  init_buffer_expiry();
   // Only a primary defines every parameter. The controller relies on this to refuse a misspelled name.
   MarkGUCPrefixReserved("baton");
 }

@@ -16,6 +16,7 @@
 namespace baton::controller {
 
 class OperationExecutor;
+class UsageCollector;
 
 using OptionalTenant = std::optional<proto::TenantRecord>;
 
@@ -31,6 +32,7 @@ class Cluster {
   baton::node::CatalogProof catalog_proof{node};
   ParameterValidator validator;
   OperationExecutor* operations = nullptr;
+  UsageCollector* usage = nullptr;
   /// No tenant is created on fewer keepers.
   int64_t min_keeper_count = 0;
   std::shared_ptr<const TrafficMap> traffic = std::make_shared<TrafficMap>();

@@ -22,6 +22,8 @@
 #include "controller/tenant/deleted_tenants.h"
 #include "controller/tenant/tenant_flush.h"
 #include "controller/tenant/tombstones.h"
+#include "controller/usage/usage_collector.h"
+#include "controller/usage/usage_documents.h"
 
 namespace baton::controller {
 namespace {
@@ -83,6 +85,7 @@ class ControllerService : public node::Service {
         compaction_interval_(settings.get_duration("etcd_compaction_interval", 5min)),
         backup_interval_(settings.get_duration("backup_interval", 5min)),
         audit_upload_interval_(settings.get_duration("audit_upload_interval", 10min)),
+        usage_upload_interval_(settings.get_duration("usage_upload_interval", 5min)),
         load_window_(settings.get_duration("load_window", 5min)),
         max_shard_bytes_(settings.get_size("max_shard_size", 128 * kGiB)),
         min_keeper_count_(settings.get_integer("min_keepers", kKeeperCount, 1, kKeeperCount)),
@@ -92,6 +95,8 @@ class ControllerService : public node::Service {
       settings.reject("load_window", "it must be from 3s to 5min");
     if (max_shard_bytes_ < 32 * kMiB) settings.reject("max_shard_size", "the minimum is 32MB");
     if (audit_upload_interval_ < 1s) settings.reject("audit_upload_interval", "the minimum is 1s");
+    if (usage_upload_interval_ < 1s || usage_upload_interval_ > 30min)
+      settings.reject("usage_upload_interval", "it must be from 1s to 30min");
     if (compaction_interval_ < 100ms) settings.reject("etcd_compaction_interval", "the minimum is 100ms");
   }
 
@@ -116,6 +121,9 @@ class ControllerService : public node::Service {
     election_ = std::make_unique<LeaderElection>(*cluster_);
     backup_ = std::make_unique<BackupService>(*cluster_, *election_, backup_interval_);
     repairer_ = std::make_unique<Repairer>(*cluster_, *election_, repair_options_);
+    usage_ = std::make_unique<UsageCollector>(*cluster_, *election_, usage_upload_interval_);
+    cluster_->usage = usage_.get();
+    add_console_usage_route(*cluster_);
     spawn(node.executor, initialize_catalog(cluster_.get()));
     spawn(node.executor, reconcile_operations(cluster_.get(), election_.get()));
     spawn(node.executor, back_up_catalog(cluster_.get(), election_.get()));
@@ -132,7 +140,10 @@ class ControllerService : public node::Service {
     return OkStatus();
   }
 
-  void collect_metrics(metrics::Snapshot& snapshot) const override { backup_->collect_metrics(snapshot); }
+  void collect_metrics(metrics::Snapshot& snapshot) const override {
+    backup_->collect_metrics(snapshot);
+    usage_->collect_metrics(snapshot);
+  }
   void collect_waits(std::vector<Wait>& waits) const override {
     cluster_->catalog_proof.collect_waits(waits);
   }
@@ -156,6 +167,7 @@ class ControllerService : public node::Service {
   Duration compaction_interval_;
   Duration backup_interval_;
   Duration audit_upload_interval_;
+  Duration usage_upload_interval_;
   Duration load_window_;
   uint64_t max_shard_bytes_;
   int64_t min_keeper_count_;
@@ -166,6 +178,7 @@ class ControllerService : public node::Service {
   std::unique_ptr<LeaderElection> election_;
   std::unique_ptr<BackupService> backup_;
   std::unique_ptr<Repairer> repairer_;
+  std::unique_ptr<UsageCollector> usage_;
 };
 
 }  // namespace

@@ -7,6 +7,7 @@
 #include <boost/beast/http/empty_body.hpp>
 #include <boost/beast/http/parser.hpp>
 #include <csignal>
+#include <nlohmann/json.hpp>
 #include <thread>
 
 #include "common/file.h"
@@ -118,8 +119,10 @@ class Connection : public Exchange {
       if (!input_.empty()) input_.erase(0, parser.put(asio::buffer(input_), error));
       if (error == beast::error::need_more) {
         if (!receive_input(deadline)) return false;
+      } else if (error == beast::error::body_limit) {
+        return reject_request(413, fmt::format("the body exceeds {} bytes", server_.limits.max_body_bytes));
       } else if (error) {
-        return reject_request(error == beast::error::body_limit ? 413 : 400, error.message());
+        return reject_request(400, error.message());
       }
     }
     if (parser.chunked()) return reject_request(411, "a request body needs a Content-Length");
@@ -141,7 +144,10 @@ class Connection : public Exchange {
 
   bool reject_request(int status, const std::string& cause) {
     should_keep_alive_ = false;
-    send_response({status, {{"content-type", "text/plain"}}, cause + "\n"});
+    const nlohmann::json body = {{"error", {{"code", "invalid_argument"}, {"message", cause}}}};
+    send_response({status,
+                   {{"content-type", "application/json"}},
+                   body.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace)});
     // A client that is still sending would get a reset instead of the response.
     const TimePoint deadline = Clock::now() + 1s;
     while (Clock::now() < deadline && receive_input(deadline)) input_.clear();

@@ -1,4 +1,4 @@
-baton_add_library(fuzz_targets DEPENDS baton_controller baton_keeper_testing baton_pageserver baton_proxy baton_wal_testing)
+baton_add_library(fuzz_targets DEPENDS baton_agent baton_controller baton_keeper_testing baton_pageserver baton_proxy baton_wal_testing)
 
 if(BATON_SANITIZERS MATCHES "fuzzer")
   add_executable(fuzzer main.cc)

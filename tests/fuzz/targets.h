@@ -30,9 +30,11 @@ extern const Target kWalRecordTarget;
 extern const Target kShardWalTarget;
 extern const Target kRequestRecordTarget;
 extern const Target kApiRequestTarget;
+extern const Target kStatementTextTarget;
 
 inline const std::map<std::string, const Target*> kTargets = {{"rpc_frame", &kRpcFrameTarget},
                                                               {"api_request", &kApiRequestTarget},
+                                                              {"statement_text", &kStatementTextTarget},
                                                               {"link_batch", &kLinkBatchTarget},
                                                               {"startup_packet", &kStartupPacketTarget},
                                                               {"session_message", &kSessionMessageTarget},

@@ -53,6 +53,8 @@ Task<bool> HealthProbe::run_once() {
   const Status status = co_await query_compute();
   if (status.ok()) {
     failed_probe_count_ = 0;
+    compute_->resize_reservation(status_.used_buffers_bytes());
+    context_.usage_meter.record_status(compute_, status_);
     if (context_.monitor.is_due(*compute_))
       context_.monitor.record_statistics(compute_, status_.statistics());
   } else {

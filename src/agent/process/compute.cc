@@ -59,7 +59,8 @@ Compute::Compute(Context& context, catalog::TenantPtr tenant, ReservationPtr res
   local_ = {.label = fmt::format("{} {}", tenant_->name(), name),
             .listen_host = context.node.listen_host,
             .port = reservation_->port,
-            .shared_buffers_bytes = reservation_->shared_buffers_bytes,
+            .shared_buffers_bytes =
+                find_shared_buffers_bytes(*tenant_, fallback_settings).value_or(min_buffers_bytes_),
             .private_memory_limit_bytes = context.private_memory_limit_bytes,
             .min_free_disk_bytes = context.min_free_disk_bytes,
             .is_replica = is_replica,
@@ -242,6 +243,13 @@ void Compute::confirm_settings() {
   // The version is known only once the configuration is written.
   spec_.set_confirmed_configuration_version(configuration_version_);
   update_tenant(tenant_);
+}
+
+void Compute::resize_reservation(uint64_t used_buffers_bytes) {
+  if (!reservation_) return;
+  reserved_buffers_bytes_ =
+      std::max(min_buffers_bytes_, std::min(used_buffers_bytes, local_.shared_buffers_bytes));
+  context_.resources.resize_reservation(*reservation_, reserved_buffers_bytes_);
 }
 
 SqlConnection::Target Compute::get_control_target() const {

@@ -69,6 +69,8 @@ class Compute : public std::enable_shared_from_this<Compute> {
   /// Tells that the tenant's record was current after the start. Ends keep_logical_wal, and lets
   /// max_slot_wal_keep_size invalidate slots.
   void confirm_settings();
+  /// Reserves `used_buffers_bytes`, within the memory range that the compute started with.
+  void resize_reservation(uint64_t used_buffers_bytes);
 
   /// Searches the data directory, so it blocks but needs no answer from the compute.
   [[nodiscard]] bool may_have_unlogged_relations() const;
@@ -85,7 +87,9 @@ class Compute : public std::enable_shared_from_this<Compute> {
   [[nodiscard]] bool keeps_logical_wal() const { return local_.keeps_logical_wal; }
   [[nodiscard]] bool has_started_with_logical_wal() const { return has_started_with_logical_wal_; }
   [[nodiscard]] bool is_replica() const { return local_.is_replica; }
-  [[nodiscard]] uint64_t get_shared_buffers_bytes() const { return local_.shared_buffers_bytes; }
+  /// With a memory range, this is the part that is in use.
+  [[nodiscard]] uint64_t get_shared_buffers_bytes() const { return reserved_buffers_bytes_; }
+  [[nodiscard]] Lsn get_start_lsn() const { return Lsn(spec_.start_lsn()); }
   /// The value of baton.configuration_version in postgresql.conf.
   [[nodiscard]] uint32_t get_configuration_version() const { return configuration_version_; }
   [[nodiscard]] SqlConnection::Target get_control_target() const;
@@ -110,6 +114,8 @@ class Compute : public std::enable_shared_from_this<Compute> {
   Context& context_;
   catalog::TenantPtr tenant_;
   ReservationPtr reservation_;
+  const uint64_t min_buffers_bytes_ = reservation_->shared_buffers_bytes;
+  uint64_t reserved_buffers_bytes_ = min_buffers_bytes_;
   std::function<void(const Status&)> handle_end_;
   LocalParameters local_;
   proto::ComputeSpec spec_;

@@ -17,6 +17,7 @@ proto::TenantRecord select_settings(const proto::TenantRecord& tenant,
   proto::TenantRecord selected;
   selected.set_name(tenant.name());
   selected.set_memory_limit_bytes(tenant.memory_limit_bytes());
+  selected.set_min_memory_bytes(tenant.min_memory_bytes());
   selected.set_default_buffers_bytes(tenant.default_buffers_bytes());
   if (fallback_settings) {
     selected.mutable_settings()->insert(fallback_settings->begin(), fallback_settings->end());
@@ -37,6 +38,11 @@ proto::TenantRecord select_settings(const proto::TenantRecord& tenant,
 std::optional<uint64_t> find_shared_buffers_bytes(const proto::TenantRecord& record,
                                                   const FallbackSettings& fallback_settings) {
   return catalog::find_buffers_bytes(select_settings(record, fallback_settings));
+}
+
+std::optional<uint64_t> find_initial_buffers_bytes(const proto::TenantRecord& tenant,
+                                                   const FallbackSettings& fallback_settings) {
+  return catalog::find_min_buffers_bytes(select_settings(tenant, fallback_settings));
 }
 
 uint64_t get_private_memory_limit_bytes(const proto::TenantRecord& tenant, uint64_t default_bytes) {
@@ -61,6 +67,9 @@ catalog::Parameters make_compute_parameters(const proto::TenantRecord& record, c
     parameters["shared_buffers"] =
         format_size(catalog::find_buffers_bytes(tenant).value_or(local.shared_buffers_bytes));
   }
+  if (tenant.min_memory_bytes() != 0)
+    parameters["baton.min_buffers"] = format_size(catalog::find_min_buffers_bytes(tenant).value_or(0));
+  parameters["baton.storage_quota"] = std::to_string(record.storage_quota_bytes() / kMiB);
   parameters.try_emplace("cluster_name", local.label);
   // An audit record names neither its role nor its database.
   const bool is_audited = parameters["shared_preload_libraries"].find("pgaudit") != std::string::npos;

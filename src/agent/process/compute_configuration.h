@@ -34,6 +34,10 @@ struct LocalParameters {
 std::optional<uint64_t> find_shared_buffers_bytes(const proto::TenantRecord& tenant,
                                                   const FallbackSettings& fallback_settings = {});
 
+/// The same, but with a memory range it returns the lower end, which a new compute reserves.
+std::optional<uint64_t> find_initial_buffers_bytes(const proto::TenantRecord& tenant,
+                                                   const FallbackSettings& fallback_settings = {});
+
 catalog::Parameters make_compute_parameters(const proto::TenantRecord& tenant, const LocalParameters& local);
 
 /// The content of pg_hba.conf. The compute checks the proxy token before these rules apply.

@@ -34,8 +34,9 @@ Task<StatusOr<proto::link::GatewayStatus>> run_command(GatewayAddress gateway, l
 }  // namespace
 
 Task<Status> drain_sessions(GatewayAddress gateway, Duration timeout, bool is_forced,
-                            std::function<bool()> should_extend_wait) {
+                            std::function<bool()> should_extend_wait, bool is_suspension) {
   proto::link::Drain drain;
+  drain.set_is_suspension(is_suspension);
   drain.set_timeout_ms(to_milliseconds(timeout));
   drain.set_is_forced(is_forced);
   co_return (co_await run_command(std::move(gateway), link::MessageType::kDrain, drain, timeout + timeout / 2,

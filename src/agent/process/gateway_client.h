@@ -23,7 +23,7 @@ struct GatewayAddress {
 /// have handed over.
 /// The drain ends with the flush of all commits, which is awaited for as long as `should_extend_wait` holds.
 Task<Status> drain_sessions(GatewayAddress gateway, Duration timeout, bool is_forced,
-                            std::function<bool()> should_extend_wait = nullptr);
+                            std::function<bool()> should_extend_wait = nullptr, bool is_suspension = false);
 /// Makes the compute accept sessions again, when no successor follows a drain.
 Task<Status> resume_sessions(GatewayAddress gateway);
 Task<StatusOr<proto::link::GatewayStatus>> get_gateway_status(GatewayAddress gateway);

@@ -13,10 +13,10 @@ class SpareCompute {
  public:
   explicit SpareCompute(Context& context) : context_(context) {}
 
-  /// Starts a compute, unless the existing one can serve `tenant`, and passes `warm_cache_plan` to it.
+  /// Starts a compute, unless the existing one can serve `tenant`, and passes `request` to it.
   /// Without `default_buffers_bytes`, a tenant that does not set shared_buffers gets this machine's default.
   Status renew(catalog::TenantPtr tenant, std::optional<uint64_t> default_buffers_bytes,
-               const std::string& warm_cache_plan);
+               const proto::KeepSpareRequest& request);
   void stop();
   /// Returns null if there is no spare.
   std::shared_ptr<Compute> take() { return std::exchange(compute_, nullptr); }

@@ -107,9 +107,9 @@ Task<StatusOr<Lsn>> CleanStop::stop_compute(Mode mode) {
   // A session that arrives after a suspension's test for idleness is handed back to its proxy as well.
   const consensus::DrainOptions drain = mode.value_or(kSuspensionDrain);
   const TimePoint flush_deadline = Clock::now() + drain.timeout * 3 / 2 + context_.hang_timeout;
-  const Status drain_status =
-      co_await drain_sessions(compute_->get_gateway_address(), drain.timeout, !drain.is_optional,
-                              [&] { return Clock::now() < flush_deadline || is_waiting_for_keepers(); });
+  const Status drain_status = co_await drain_sessions(
+      compute_->get_gateway_address(), drain.timeout, !drain.is_optional,
+      [&] { return Clock::now() < flush_deadline || is_waiting_for_keepers(); }, /*is_suspension=*/!mode);
   if (absl::IsAborted(drain_status)) co_return absl::FailedPreconditionError(drain_status.message());
   CO_RETURN_IF_ERROR(drain_status);
   has_sent_stop_ = true;

@@ -13,7 +13,7 @@ namespace baton::agent {
 /// on fencing.
 class CleanStop : public std::enable_shared_from_this<CleanStop> {
  public:
-  /// Unset for a suspension, which stops only a compute without sessions.
+  /// Unset for a suspension, which stops only a compute without active sessions.
   using Mode = std::optional<consensus::DrainOptions>;
 
   /// The longest wait of request_stop.

@@ -86,7 +86,10 @@ Task<bool> move_primary_to_free_memory(node::Node* node, std::shared_ptr<const P
   const auto successor = co_await find_successor_with_memory(
       node, primary->get_tenant(), primary->get_compute()->get_shared_buffers_bytes());
   if (!successor) co_return false;
-  co_return co_await request_takeover(node, primary, *successor, std::move(reason), consensus::kForcedDrain);
+  // Growth within a memory range never ends a transaction or a session.
+  const bool has_memory_range = primary->get_tenant()->min_memory_bytes() != 0;
+  co_return co_await request_takeover(node, primary, *successor, std::move(reason),
+                                      has_memory_range ? consensus::kOptionalDrain : consensus::kForcedDrain);
 }
 
 Task<> move_crashed_primary(node::Node* node, catalog::TenantPtr tenant, Term term, uint64_t buffers_bytes,

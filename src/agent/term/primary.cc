@@ -210,7 +210,7 @@ Task<Status> Primary::admit_compute() {
 
 Status Primary::create_compute() {
   ASSIGN_OR_RETURN(auto reservation, context_.resources.reserve(
-                                         find_shared_buffers_bytes(*tenant_, parameters_.fallback_settings),
+                                         find_initial_buffers_bytes(*tenant_, parameters_.fallback_settings),
                                          parameters_.replaced_buffers_bytes));
   adopt_compute(std::make_shared<Compute>(context_, tenant_, std::move(reservation), false,
                                           parameters_.fallback_settings));

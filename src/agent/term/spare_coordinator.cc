@@ -36,6 +36,7 @@ Task<> SpareCoordinator::update_spares(std::shared_ptr<const Compute> primary, H
   }
   proto::KeepSpareRequest request;
   request.set_timeline(primary->get_tenant()->timeline());
+  request.set_buffers_bytes(primary->get_shared_buffers_bytes());
   if (!hot_pages_.empty()) {
     const auto status = co_await probe->get_connection().run_control_command(proto::MARK_LOG_POSITION);
     if (!status.ok() || !primary->get_end_cause().ok()) co_return;
@@ -44,8 +45,7 @@ Task<> SpareCoordinator::update_spares(std::shared_ptr<const Compute> primary, H
     plan.set_hot_pages(hot_pages_);
     request.set_warm_cache_plan(encode_stored_message(plan));
   }
-  local_spare_.renew(primary->get_tenant(), primary->get_shared_buffers_bytes(), request.warm_cache_plan())
-      .IgnoreError();
+  local_spare_.renew(primary->get_tenant(), primary->get_shared_buffers_bytes(), request).IgnoreError();
   spawn(context_.node.executor,
         renew_remote_spare(&context_.node, primary->get_tenant(), std::move(request)));
 }

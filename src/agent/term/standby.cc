@@ -13,9 +13,9 @@ constexpr Duration kProbeTimeout = 150ms;
 
 }  // namespace
 
-Status Standby::renew(catalog::TenantPtr tenant, const std::string& warm_cache_plan) {
+Status Standby::renew(catalog::TenantPtr tenant, const proto::KeepSpareRequest& request) {
   tenant_ = std::move(tenant);
-  RETURN_IF_ERROR(spare_.renew(tenant_, std::nullopt, warm_cache_plan));
+  RETURN_IF_ERROR(spare_.renew(tenant_, std::nullopt, request));
   expiry_ = Clock::now() + kLifetime;
   if (!std::exchange(is_watching_, true)) spawn(context_.node.executor, watch_primary(shared_from_this()));
   return OkStatus();
@@ -28,7 +28,7 @@ std::shared_ptr<Compute> Standby::take_spare() {
 
 void Standby::return_spare(std::shared_ptr<Compute> compute) {
   spare_.adopt(std::move(compute));
-  renew(tenant_, "").IgnoreError();
+  renew(tenant_, {}).IgnoreError();
 }
 
 Task<> Standby::watch_primary(std::shared_ptr<Standby> self) {

@@ -15,7 +15,7 @@ class Standby : public std::enable_shared_from_this<Standby> {
   Standby(Context& context, LossHandler handle_loss)
       : context_(context), handle_loss_(std::move(handle_loss)), spare_(context) {}
 
-  Status renew(catalog::TenantPtr tenant, const std::string& warm_cache_plan);
+  Status renew(catalog::TenantPtr tenant, const proto::KeepSpareRequest& request);
   /// Ends the standby. Returns null if there is no spare.
   std::shared_ptr<Compute> take_spare();
   /// Continues with a spare that an abandoned swap did not use.

@@ -8,6 +8,11 @@ namespace {
 
 constexpr int kSamplesPerTimeout = 8;
 
+/// The result changes with each new session and each request, also between two samples.
+uint64_t count_client_events(const proto::link::GatewayStatus& status) {
+  return status.opened_session_count() + status.data_message_count();
+}
+
 }  // namespace
 
 Duration get_autovacuum_round_duration(const Compute& compute) {
@@ -36,7 +41,7 @@ Task<StatusOr<std::optional<Lsn>>> IdleMonitor::try_stop_compute() {
   if (catalog::preloads_library(*compute_->get_tenant(), "pg_cron")) {
     // A session may have scheduled a job since the last sample. The compute resumes when the stop expires.
     CO_ASSIGN_OR_RETURN(const auto status, co_await get_gateway_status(compute_->get_gateway_address()));
-    if (status.opened_session_count() != opened_session_count_) co_return std::nullopt;
+    if (count_client_events(status) != client_event_count_) co_return std::nullopt;
   }
   co_return *stop_lsn;
 }
@@ -53,11 +58,10 @@ Task<StatusOr<bool>> IdleMonitor::is_idle_timeout_reached() {
   if (!is_expired() && Clock::now() < sample_time_ + timeout / kSamplesPerTimeout) co_return false;
   sample_time_ = Clock::now();
   CO_ASSIGN_OR_RETURN(const auto status, co_await get_gateway_status(compute_->get_gateway_address()));
-  // The count of opened sessions reveals those that lived between two samples.
-  if (std::exchange(opened_session_count_, status.opened_session_count()) != status.opened_session_count() ||
+  if (std::exchange(client_event_count_, count_client_events(status)) != count_client_events(status) ||
       !idle_start_)
     idle_start_ = Clock::now();
-  if (status.session_count() > 0) idle_start_.reset();
+  if (status.active_session_count() > 0) idle_start_.reset();
   if (is_expired()) {
     const StatusOr<bool> has_jobs = co_await has_scheduled_jobs(compute_);
     if (has_jobs.value_or(true)) idle_start_.reset();

@@ -19,8 +19,8 @@ class IdleMonitor {
               SavedState* saved_state)
       : compute_(std::move(compute)), clean_stop_(std::move(clean_stop)), saved_state_(saved_state) {}
 
-  /// Call it periodically. With a result, the compute has no client and has stopped cleanly at that position:
-  /// the caller kills it at once.
+  /// Call it periodically. With a result, the compute has no session and has stopped cleanly at that
+  /// position: the caller kills it at once.
   Task<StatusOr<std::optional<Lsn>>> try_stop_compute();
   /// While this holds, the caller expedites autovacuum.
   [[nodiscard]] bool is_waiting_for_autovacuum() const;
@@ -36,7 +36,7 @@ class IdleMonitor {
   SavedState* saved_state_;
   TimePoint sample_time_ = TimePoint::min();
   std::optional<TimePoint> idle_start_;
-  uint64_t opened_session_count_ = 0;
+  uint64_t client_event_count_ = 0;
   std::optional<TimePoint> autovacuum_end_time_;
 };
 

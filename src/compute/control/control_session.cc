@@ -6,7 +6,9 @@
 #include <span>
 
 #include "common/crypto.h"
+#include "compute/buffer_expiry.h"
 #include "compute/control/clean_stop.h"
+#include "compute/control/running_statements.h"
 #include "compute/control/unlogged_pages.h"
 #include "compute/spec.h"
 #include "compute/statistics.h"
@@ -117,6 +119,7 @@ void collect_status(proto::ControlStatus& status) {
   status.set_configuration_version(configuration_version);
   status.set_is_restart_pending(was_restart_pending);
   status.set_statistics(serialize_statistics());
+  status.set_used_buffers_bytes(get_used_buffers_bytes());
   if (get_spec().is_replica()) return;
   status.set_flush_lsn(GetFlushRecPtr(nullptr));
   status.set_has_unflushed_wal(GetXLogInsertRecPtr() > status.flush_lsn() + SizeOfXLogLongPHD);
@@ -134,6 +137,7 @@ std::string run_command(proto::ControlCommand command) {
     ereport(FATAL, errcode(ERRCODE_PROTOCOL_VIOLATION),
             errmsg("control command %d needs a primary", command));
   proto::ControlStatus status;
+  if (command == proto::GET_STATUS) list_running_statements(status);
   if (command == proto::FLUSH_WAL) XLogFlush(GetXLogInsertEndRecPtr());
   if (command == proto::STOP_CLEANLY) stop_cleanly();
   if (command == proto::STOP_CLEANLY_IF_IDLE) stop_cleanly_if_idle();

@@ -132,6 +132,7 @@ Status Gateway::handle_message(Link& link, const link::Message& message) {
       proto::link::Drain request;
       RETURN_IF_ERROR(link::parse_protobuf(message.body, request));
       link.is_awaiting_drain = true;
+      is_suspension_ = request.is_suspension();
       drain_.emplace(now_, request.timeout_ms() * 1ms, request.is_forced());
       return OkStatus();
     }
@@ -263,7 +264,8 @@ void Gateway::flush_links() {
 
 void Gateway::advance_drain() {
   if (handover_phase_ == HandoverPhase::kNone) {
-    const Drain::Activity activity = sessions_.sample_activity();
+    Drain::Activity activity = sessions_.sample_activity();
+    activity.has_immovable_session |= is_suspension_ && sessions_.get_status().active_session_count() > 0;
     const Drain::Action action = drain_->choose_action(now_, activity);
     sessions_.set_paused(action == Drain::Action::kPause || action == Drain::Action::kHandOver);
     if (action == Drain::Action::kAbandon) {
@@ -293,6 +295,7 @@ void Gateway::abandon_all_sessions() {
       fail_link(link, absl::UnavailableError("a handover has begun"));
     const std::vector<uint64_t> keys = sessions_.abandon_sessions(link.hello.link_id(), /*is_handover=*/true);
     link.handover.emplace().mutable_interrupted_session_keys()->Assign(keys.begin(), keys.end());
+    link.handover->set_is_suspension(is_suspension_);
     link.phase = LinkPhase::kRefused;
     link.accept_time = now_;
   }

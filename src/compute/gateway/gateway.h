@@ -78,6 +78,8 @@ class Gateway {
   TimePoint polling_end_time_;
 
   std::optional<Drain> drain_;
+  /// Of the latest drain.
+  bool is_suspension_ = false;
   HandoverPhase handover_phase_ = HandoverPhase::kNone;
   TimePoint notification_deadline_;
   Lsn handover_lsn_;

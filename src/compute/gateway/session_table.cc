@@ -85,6 +85,7 @@ Status SessionTable::handle_message(Origin origin, const link::Message& message)
                            link::kWindowBytes + rpc::kMaxRequestBytes)) {
         return absl::InvalidArgumentError("a session's input exceeds its window");
       }
+      ++data_message_count_;
       slot.received_input_bytes += message.body.size();
       append_input(session, message.body);
       break;
@@ -473,6 +474,10 @@ proto::link::GatewayStatus SessionTable::get_status() const {
   status.set_session_count(session_allocator_.get_allocated_count());
   status.set_backend_count(scheduler_.get_backend_indexes().size());
   status.set_opened_session_count(opened_session_count_);
+  status.set_data_message_count(data_message_count_);
+  status.set_active_session_count(std::ranges::count_if(sessions_, [](const auto& session) {
+    return session && (session->phase != Phase::kIdle || session->pin != Pin::kNone);
+  }));
   return status;
 }
 

@@ -132,6 +132,7 @@ class SessionTable final : Scheduler::Host {
   std::vector<Session*> sessions_by_backend_;
   TimePoint now_;
   uint64_t opened_session_count_ = 0;
+  uint64_t data_message_count_ = 0;
   bool is_paused_ = false;
 };
 

@@ -7,6 +7,8 @@
 #include <string_view>
 #include <utility>
 
+#include "compute/storage/storage_quota.h"
+
 extern "C" {
 #include "access/genam.h"
 #include "access/heapam.h"
@@ -36,7 +38,10 @@ ItemPointerData insert_row(Relation table, text* token, bool is_committed,
   Datum values[] = {PointerGetDatum(token), BoolGetDatum(is_committed), TimestampTzGetDatum(resolution_time)};
   bool is_null[lengthof(values)] = {};
   HeapTuple row = heap_form_tuple(RelationGetDescr(table), values, is_null);
+  // A client must be able to resolve an outcome, and to tag a deletion.
+  set_storage_quota_exemption(true);
   CatalogTupleInsert(table, row);
+  set_storage_quota_exemption(false);
   const ItemPointerData row_id = row->t_self;
   heap_freetuple(row);
   return row_id;

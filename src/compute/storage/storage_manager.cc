@@ -17,6 +17,7 @@
 #include "compute/storage/sequence_page.h"
 #include "compute/storage/shared_state.h"
 #include "compute/storage/spill_file.h"
+#include "compute/storage/storage_quota.h"
 #include "compute/storage/unlogged_relations.h"
 // clang-format off
 #include "compute/storage/postgres_storage_api.h"
@@ -173,6 +174,7 @@ void unlink_fork(RelFileLocatorBackend locator, ForkNumber fork_number, bool is_
   if (is_temporary) return;
   if (fork_number == MAIN_FORKNUM) remove_page_digests(fork);
   record_drop(fork, get_change_lsn());
+  record_storage_reduction();
   remove_spilled_pages(fork, 0, InvalidBlockNumber, WARNING);
 }
 
@@ -187,6 +189,10 @@ void extend_with_page(SMgrRelation relation, ForkNumber fork_number, BlockNumber
   if (is_local(relation)) return mdextend(relation, fork_number, block, page, skip_fsync);
   const ForkId fork = make_fork_id(relation, fork_number);
   check_block_count(fork, uint64_t{block} + 1);
+  // CREATE DATABASE and hash indexes write only the last block of an extension.
+  const std::optional<ForkSize> size = storage.size_cache->find_size(fork);
+  const BlockNumber added_block_count = 1 + (size ? block - std::min(block, size->block_count) : 0);
+  if (fork_number == MAIN_FORKNUM) check_storage_quota(added_block_count);
   const Lsn lsn = get_page_lsn(page);
   store_page(fork, block, page, lsn);
   if (lsn.value > GistBuildLSN) {
@@ -194,6 +200,7 @@ void extend_with_page(SMgrRelation relation, ForkNumber fork_number, BlockNumber
   } else {
     extend_fork(fork, block + 1);
   }
+  record_storage_growth(added_block_count);
 }
 
 void extend_with_zeros(SMgrRelation relation, ForkNumber fork_number, BlockNumber block, int block_count,
@@ -201,7 +208,9 @@ void extend_with_zeros(SMgrRelation relation, ForkNumber fork_number, BlockNumbe
   if (is_local(relation)) return mdzeroextend(relation, fork_number, block, block_count, skip_fsync);
   const ForkId fork = make_fork_id(relation, fork_number);
   check_block_count(fork, uint64_t{block} + block_count);
+  if (fork_number == MAIN_FORKNUM) check_storage_quota(block_count);
   extend_fork(fork, block + block_count);
+  record_storage_growth(block_count);
 }
 
 bool prefetch_blocks(SMgrRelation relation, ForkNumber fork, BlockNumber block, int block_count) {
@@ -277,6 +286,7 @@ void truncate_fork(SMgrRelation relation, ForkNumber fork_number, BlockNumber ol
   if (is_local(relation)) return mdtruncate(relation, fork_number, old_block_count, block_count);
   const ForkId fork = make_fork_id(relation, fork_number);
   record_truncation(fork, std::min(old_block_count, block_count), get_change_lsn());
+  record_storage_reduction();
   remove_spilled_pages(fork, block_count, InvalidBlockNumber, ERROR);
 }
 

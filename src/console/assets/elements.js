@@ -56,7 +56,7 @@ const SEVERITIES = {
   good: ["up", "running", "live", "ok"],
   neutral: ["suspended", "suspension", "term_end", "balancing", "keeper_change"],
   info: ["swap"],
-  warning: ["recovering", "starting", "draining", "throttle", "repair", "degraded"],
+  warning: ["recovering", "starting", "draining", "throttle", "repair", "degraded", "storage_quota"],
 };
 
 export function getSeverity(state) {

@@ -3,8 +3,10 @@
 import { createBadge, createElement, setChildren } from "./elements.js";
 import { showOverview } from "./overview.js";
 import { showTenant } from "./tenant.js";
+import { clearUsage, showUsage } from "./usage.js";
 
 const REQUEST_TIMEOUT_MS = 10_000;
+const USAGE_INTERVAL_MS = 5000;
 let navigationCount = 0;
 
 async function fetchDocument(path) {
@@ -30,6 +32,13 @@ async function refreshView(view) {
   element.hidden = false;
 }
 
+async function refreshUsage(path, initialNavigationCount) {
+  const usage = document.hidden ? null : await fetchDocument(path).catch(() => null);
+  if (initialNavigationCount !== navigationCount) return;
+  setTimeout(refreshUsage, USAGE_INTERVAL_MS, path, initialNavigationCount);
+  if (usage) showUsage(usage);
+}
+
 function openView() {
   const name = new URLSearchParams(`name=${location.hash.slice(1)}`).get("name");
   document.title = name ? `${name} · Baton` : "Baton";
@@ -39,6 +48,8 @@ function openView() {
     ? { id: "tenant", path: `api/tenant?name=${encodeURIComponent(name)}`, show: showTenant, intervalMs: 1000 }
     : { id: "overview", path: "api/overview", show: showOverview, intervalMs: 2000 };
   refreshView({ ...view, navigationCount: ++navigationCount });
+  clearUsage();
+  if (name) refreshUsage(`api/usage?name=${encodeURIComponent(name)}`, navigationCount);
 }
 
 window.addEventListener("hashchange", openView);

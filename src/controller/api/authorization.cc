@@ -9,7 +9,7 @@ namespace {
 const std::set<std::string> kUnprivilegedOptions = {
     "replica_count",      "retention_seconds", "suspend_after_seconds", "cpu_weight",
     "memory_limit_bytes", "settings",          "reset_settings",        "project",
-    "is_protected",       "expires_at_us"};
+    "is_protected",       "expires_at_us",     "min_memory_bytes"};
 /// None of them runs code, names a file or changes how a superuser's session resolves names.
 const std::set<std::string> kUnprivilegedParameters = {"datestyle",
                                                        "default_statistics_target",

@@ -17,9 +17,16 @@ Handler create_tenant, create_branch, undelete_tenant, update_tenant, split_tena
 Handler list_tokens, create_token, revoke_token;
 // audit_log.cc
 Handler list_audit_entries;
+// usage_handlers.cc
+Handler list_usage, list_tenant_queries;
 
 inline bool is_in_scope(const Call& call, const std::string& project) {
   return call.actor.project().empty() || call.actor.project() == project;
+}
+
+inline bool is_listed(const Call& call, const std::string& project) {
+  return is_in_scope(call, project) &&
+         (call.arguments.project().empty() || call.arguments.project() == project);
 }
 
 /// Returns the ACTIVE tenant that the path names. One of another project is NotFound.

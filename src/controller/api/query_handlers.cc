@@ -22,11 +22,6 @@ Json describe_tenant(const Call& call, const TenantRecord& tenant) {
   return description;
 }
 
-bool is_listed(const Call& call, const std::string& project) {
-  return is_in_scope(call, project) &&
-         (call.arguments.project().empty() || call.arguments.project() == project);
-}
-
 }  // namespace
 
 Task<StatusOr<TenantRecord>> read_subject_tenant(Call* call) {

@@ -58,6 +58,7 @@ Transition revert_settings(const StepContext& context, const Status& cause) {
   TenantRecord& tenant = *transition.tenant;
   *tenant.mutable_settings() = original.settings();
   tenant.set_memory_limit_bytes(original.memory_limit_bytes());
+  tenant.set_min_memory_bytes(original.min_memory_bytes());
   *tenant.mutable_previous_settings() = original.previous_settings();
   tenant.set_options_version(tenant.options_version() + 1);
   return transition;

@@ -45,16 +45,7 @@ Task<TrafficMap> collect_traffic(Cluster* cluster, Duration window) {
 }
 
 Task<Status> store_size(Cluster* cluster, catalog::TenantPtr tenant) {
-  proto::GetDatabaseSizeRequest request;
-  request.set_timeline(tenant->timeline());
-  request.mutable_shard()->set_count(tenant->shards_size());
-  request.mutable_position()->set_request_lsn(tenant->start_lsn());
-  request.mutable_position()->set_not_modified_since(tenant->start_lsn());
-  const std::string& owner_id = tenant->shards(0).pageservers(0);
-  if (!cluster->is_live(owner_id)) co_return OkStatus();
-  CO_ASSIGN_OR_RETURN(const auto size,
-                      co_await cluster->call_node<proto::DatabaseSize>(owner_id, request, kRequestTimeout));
-  const uint64_t size_bytes = size.block_count() * kPageSize;
+  CO_ASSIGN_OR_RETURN(const uint64_t size_bytes, co_await fetch_tenant_size_bytes(cluster, tenant));
   const auto [smaller_bytes, larger_bytes] = std::minmax({size_bytes, tenant->size_bytes()});
   if (larger_bytes - smaller_bytes < std::max(kMinSizeChangeBytes, larger_bytes / kMinSizeChangeDivisor))
     co_return OkStatus();
@@ -80,6 +71,20 @@ Task<> store_sizes(Cluster* cluster, uint64_t round) {
 }
 
 }  // namespace
+
+Task<StatusOr<uint64_t>> fetch_tenant_size_bytes(Cluster* cluster, catalog::TenantPtr tenant) {
+  proto::GetDatabaseSizeRequest request;
+  request.set_timeline(tenant->timeline());
+  request.mutable_shard()->set_count(tenant->shards_size());
+  request.mutable_position()->set_request_lsn(tenant->start_lsn());
+  request.mutable_position()->set_not_modified_since(tenant->start_lsn());
+  const std::string& owner_id = tenant->shards(0).pageservers(0);
+  if (!cluster->is_live(owner_id))
+    co_return make_error(StatusCode::kUnavailable, "{} is unreachable", owner_id);
+  CO_ASSIGN_OR_RETURN(const auto size,
+                      co_await cluster->call_node<proto::DatabaseSize>(owner_id, request, kRequestTimeout));
+  co_return size.block_count() * kPageSize;
+}
 
 Task<> monitor_load(Cluster* cluster, const LeaderElection* election, Duration window) {
   for (uint64_t round = 0;; ++round) {

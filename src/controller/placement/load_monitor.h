@@ -5,6 +5,9 @@
 
 namespace baton::controller {
 
+/// Returns the size of all logged relations, as far as the owner of shard 0 has ingested the log.
+Task<StatusOr<uint64_t>> fetch_tenant_size_bytes(Cluster* cluster, catalog::TenantPtr tenant);
+
 /// Keeps Cluster::traffic current, with the means over `window`. The leader also stores the size of each
 /// tenant that has written, since a suspended tenant's size cannot be measured cheaply.
 Task<> monitor_load(Cluster* cluster, const LeaderElection* election, Duration window);

@@ -59,7 +59,7 @@ uint64_t choose_buffers_bytes(const Cluster& cluster, const TenantRecord& tenant
   }
   const auto subtract_buffers = [&](const TenantRecord& other) {
     if (free_bytes != 0 && !other.agents().empty() && other.agents(0) == tenant.agents(0))
-      free_bytes -= std::min(free_bytes, catalog::find_buffers_bytes(other).value_or(0));
+      free_bytes -= std::min(free_bytes, catalog::find_min_buffers_bytes(other).value_or(0));
   };
   for (const catalog::TenantPtr& other : cluster.node.catalog->list_tenants()) {
     if (!cluster.planned_tenants.contains(TimelineId(other->timeline()))) subtract_buffers(*other);
@@ -157,6 +157,8 @@ TenantRecord make_initial_record(const std::string& name, const OptionalTenant& 
     tenant.set_size_bytes(source->size_bytes());
     tenant.set_cpu_weight(source->cpu_weight());
     tenant.set_memory_limit_bytes(source->memory_limit_bytes());
+    tenant.set_min_memory_bytes(source->min_memory_bytes());
+    tenant.set_storage_quota_bytes(source->storage_quota_bytes());
     tenant.set_default_buffers_bytes(source->default_buffers_bytes());
     *tenant.mutable_settings() = source->settings();
   }

@@ -15,6 +15,10 @@ constexpr uint32_t kMaxReplicaCount = 16;
 constexpr size_t kMaxSettingCount = 256;
 constexpr uint64_t kMaxSeconds = 100ULL * 365 * 24 * 3600;
 constexpr uint64_t kMinMemoryLimitBytes = 512 * kMiB;
+constexpr uint64_t kMinMemoryRangeStartBytes = 32 * kMiB;
+/// The catalogs of a new tenant have 30 MB.
+constexpr uint64_t kMinStorageQuotaBytes = 64 * kMiB;
+constexpr uint64_t kMaxStorageQuotaBytes = INT32_MAX * kMiB;
 /// What a memory limit must leave to the processes, beside shared memory.
 constexpr uint64_t kMinPrivateMemoryBytes = 128 * kMiB;
 constexpr size_t kPasswordBytes = 16;
@@ -106,6 +110,19 @@ Status apply_options(const proto::TenantOptions& options, const Inventory& inven
     tenant.mutable_settings()->erase("shared_buffers");
   }
   if (options.has_memory_limit_bytes()) tenant.set_memory_limit_bytes(options.memory_limit_bytes());
+  if (options.min_memory_bytes() != 0) {
+    if (tenant.memory_limit_bytes() == 0)
+      return absl::InvalidArgumentError("min_memory_bytes requires a nonzero memory_limit_bytes");
+    RETURN_IF_ERROR(check_range("min_memory_bytes", options.min_memory_bytes(), kMinMemoryRangeStartBytes,
+                                tenant.memory_limit_bytes()));
+  }
+  if (options.has_memory_limit_bytes() || options.has_min_memory_bytes())
+    tenant.set_min_memory_bytes(options.min_memory_bytes());
+  if (options.storage_quota_bytes() != 0) {
+    RETURN_IF_ERROR(check_range("storage_quota_bytes", options.storage_quota_bytes(), kMinStorageQuotaBytes,
+                                kMaxStorageQuotaBytes));
+  }
+  if (options.has_storage_quota_bytes()) tenant.set_storage_quota_bytes(options.storage_quota_bytes());
   RETURN_IF_ERROR(apply_settings(options, tenant));
   // As a setting, the size is validated, applied and reverted like any other.
   if (tenant.memory_limit_bytes() != 0 && !tenant.settings().contains("shared_buffers")) {

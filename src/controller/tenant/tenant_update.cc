@@ -15,7 +15,8 @@ constexpr Duration kRequestTimeout = 3s;
 
 bool changes_settings(const proto::TenantOptions& options) {
   return !options.settings().empty() || !options.reset_settings().empty() || !options.extensions().empty() ||
-         options.has_memory_limit_bytes();
+         options.has_memory_limit_bytes() || options.has_min_memory_bytes() ||
+         options.has_storage_quota_bytes();
 }
 
 /// Returns whether `agent_id` is down and has no replica, and the tenant is suspended or runs on another

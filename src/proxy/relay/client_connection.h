@@ -71,6 +71,7 @@ class ClientConnection final : public Poller::Listener, private ClientSession::O
   [[nodiscard]] const SessionIdentity& get_identity() const { return identity_; }
   [[nodiscard]] ClientSession& get_session() { return session_; }
   [[nodiscard]] ComputeLink* get_link() const { return link_; }
+  [[nodiscard]] bool is_tenant_suspended() const { return suspended_link_ && suspended_link_->is_suspended; }
 
  private:
   friend class ComputeLink;
@@ -95,8 +96,9 @@ class ClientConnection final : public Poller::Listener, private ClientSession::O
   RelayLoop* loop_ = nullptr;
   Poller* poller_ = nullptr;
   RunQueue* run_queue_ = nullptr;
-  /// ComputeLink maintains these three.
+  /// ComputeLink maintains these four.
   ComputeLink* link_ = nullptr;
+  LinkPtr suspended_link_;
   bool is_in_held_list_ = false;
   uint64_t last_active_tick_ = 0;
 

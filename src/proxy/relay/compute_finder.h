@@ -29,6 +29,8 @@ class ComputeFinder {
                             std::function<void(StatusOr<TermOutcome>)> callback) = 0;
   /// The compute does not answer packets, or is a replica that has refused a session.
   virtual void suspect_compute(LinkPtr link) = 0;
+  /// Clears `link->is_suspended` once the tenant has a primary again, or has left the catalog.
+  virtual void watch_suspension(LinkPtr link) = 0;
 };
 
 /// Returns the message of the error 57P03.

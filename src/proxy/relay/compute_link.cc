@@ -82,6 +82,7 @@ void ComputeLink::attach_connection(ClientConnection& connection, const Destinat
                                     uint64_t session_key) {
   connections_[session_key] = &connection;
   connection.link_ = this;
+  connection.suspended_link_.reset();
   unused_time_ = {};
   destination_ = &destination;
   connection.get_session().attach(session_key, primary_ != nullptr ? &term_check_ : nullptr, primary_);
@@ -202,11 +203,13 @@ Status ComputeLink::handle_session_message(ClientConnection& connection, const l
 
 void ComputeLink::handle_handover(const proto::link::Handover& handover) {
   handle_->is_handed_over = true;
+  handle_->is_suspended = handover.is_suspension();
   close(absl::AbortedError("the compute has handed over"));
   const absl::flat_hash_set<uint64_t> interrupted_keys(handover.interrupted_session_keys().begin(),
                                                        handover.interrupted_session_keys().end());
   for (const auto& [session_key, connection] : connections_) {
     if (!interrupted_keys.contains(session_key)) connection->get_session().handle_handover();
+    if (handover.is_suspension()) connection->suspended_link_ = handle_;
     connection->schedule();
   }
 }

@@ -36,6 +36,8 @@ struct LinkHandle {
   std::atomic<bool> is_open = true;
   /// The compute has sent a Handover on the link.
   std::atomic<bool> is_handed_over = false;
+  /// That Handover began a suspension, which has not ended. See ComputeFinder::watch_suspension.
+  std::atomic<bool> is_suspended = false;
   /// The sessions that sent a request during the loop's last tick.
   std::atomic<size_t> active_session_count = 0;
 };

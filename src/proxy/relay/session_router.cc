@@ -63,6 +63,7 @@ void SessionRouter::update_connection(ClientConnection& connection) {
 }
 
 void SessionRouter::reopen_session(ClientConnection& connection) {
+  if (connection.is_tenant_suspended()) return;
   const auto list = wait_lists_.find(connection.get_identity().route);
   const size_t waiting_count = list == wait_lists_.end() ? 0 : list->second.connections.size();
   if (waits_.contains(connection.get_id()) || waiting_count + reopened_count_ >= kMaxReopenCountPerTick)
@@ -265,6 +266,7 @@ void SessionRouter::check_link(ComputeLink& link, Duration elapsed) {
 
 void SessionRouter::remove_link(ComputeLink& link) {
   link.get_handle()->is_open = false;
+  if (link.get_handle()->is_suspended) finder_.watch_suspension(link.get_handle());
   std::erase(queues_.scheduled_links, &link);
   std::erase(queues_.unflushed_links, &link);
   const consensus::TermCheck::Primary* primary = link.get_primary();

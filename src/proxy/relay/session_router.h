@@ -28,7 +28,7 @@ class SessionRouter {
   /// Acts on the session's phase, after each turn of the connection.
   void update_connection(ClientConnection& connection);
   /// Attaches a session that has no request, at a limited rate, so that its compute counts it and
-  /// pg_terminate_backend can end it. Call it in every tick.
+  /// pg_terminate_backend can end it. It resumes no suspended tenant. Call it in every tick.
   void reopen_session(ClientConnection& connection);
   void end_interrupted_session(ClientConnection& connection);
 

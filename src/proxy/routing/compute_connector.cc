@@ -59,6 +59,26 @@ void ComputeConnector::suspect_compute(LinkPtr link) {
              [this, link] { replicas_.report_failure(link->compute.timeline, link->compute.address); });
 }
 
+void ComputeConnector::watch_suspension(LinkPtr link) { spawn(node_.executor, wait_for_resumption(link)); }
+
+Task<> ComputeConnector::wait_for_resumption(std::weak_ptr<LinkHandle> weak_link) {
+  // A primary that is still READY after this time has abandoned its suspension.
+  constexpr Duration kSuspensionTimeout = 5s;
+  constexpr Duration kCatalogCheckInterval = 2s;
+  const TimePoint deadline = Clock::now() + kSuspensionTimeout;
+  while (const LinkPtr link = weak_link.lock()) {
+    const catalog::TenantPtr tenant = node_.catalog->find_tenant(link->compute.timeline);
+    const bool is_active = tenant && tenant->state() == proto::TenantRecord::ACTIVE;
+    const auto location = is_active ? primaries_.locate_primary(*tenant) : PrimaryLocator::Location();
+    if (!is_active || (Term(location.writer.term()) > link->compute.term && !location.is_stopped) ||
+        (location.unavailable_reason.empty() && Clock::now() >= deadline)) {
+      link->is_suspended = false;
+      co_return;
+    }
+    co_await primaries_.wait_for_change(link->compute.timeline, Clock::now() + kCatalogCheckInterval);
+  }
+}
+
 Task<StatusOr<Destination>> ComputeConnector::try_route(RelayLoop* loop, Route route, TimePoint start_time) {
   const catalog::TenantPtr tenant = node_.catalog->find_tenant(route.tenant_name);
   if (tenant == nullptr || tenant->state() != proto::TenantRecord::ACTIVE ||

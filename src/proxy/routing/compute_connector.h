@@ -42,10 +42,13 @@ class ComputeConnector final : public ComputeFinder {
   void find_outcome(LinkPtr link, OutcomeQuery query,
                     std::function<void(StatusOr<TermOutcome>)> callback) override;
   void suspect_compute(LinkPtr link) override;
+  void watch_suspension(LinkPtr link) override;
 
  private:
   Task<StatusOr<Destination>> try_route(RelayLoop* loop, Route route, TimePoint start_time);
   Task<StatusOr<TermOutcome>> resolve_link(LinkPtr link, OutcomeQuery query);
+  /// Also returns once no session refers to the link.
+  Task<> wait_for_resumption(std::weak_ptr<LinkHandle> weak_link);
 
   /// Returns a signal that is abandoned when the primary is replaced. Until the caller abandons it, the
   /// attempt counts toward a swap once it is slow. With `probed_compute`, a slow attempt only starts

@@ -79,6 +79,9 @@ CASES = {
         {**TERM, **make_keeper_series("has_pageserver", 0, 0)},
     ),
     "LogQuotaNearlyFull": make_tenant_case("keeper_log_quota_usage_ratio", 0.7, 0.5, "depot uses 70% of its log quota"),
+    "StorageQuotaNearlyFull": make_tenant_case(
+        "tenant_storage_quota_usage_ratio", 0.9, 0.7, "depot uses 90% of its storage quota"
+    ),
     "WritesThrottled": make_tenant_case("compute_is_throttled", 1, 0, "Writes of depot are throttled or rejected"),
     "CommitsSlow": make_latency_case("compute_commit_seconds", "The p99 commit latency of depot is 991ms"),
     "PageReadsSlow": make_latency_case("compute_page_wait_seconds", "The p99 page wait of depot is 991ms"),

@@ -25,6 +25,8 @@ ROUTES = {
         f"GET {TENANT}",
         f"GET {TENANT}/status",
         f"GET {TENANT}/events",
+        f"GET {TENANT}/queries",
+        "GET /v1/usage",
     ],
     "url": [f"GET {TENANT}/url", f"GET {TENANT}/logs"],
     "create": [f"PUT {TENANT}"],
@@ -124,7 +126,8 @@ def test_malformed_requests_are_refused(shared_cluster):
         (405, "POST", "/v1/tenants", None),
         (413, "PUT", "/v1/tenants/bad", " " * 70000),
     ]:
-        assert client.get_status(method, path, body) == expected_status, (method, path)
+        status, document = client.send_request(method, path, body)
+        assert status == expected_status and document["error"]["code"], (method, path)
     assert client.get_status("GET", "/v1/tenants/bad") == 404
 
 

@@ -86,6 +86,9 @@ def test_console_follows_nodes_tenants_and_swaps(new_cluster, browser):
         wait_for_text(browser, "#event-rows tr", r"swap.*ready after.*longest: ")
         for name in ("agent-1", "agent-2", "keeper-1", "keeper-3", "pageserver-1", "pageserver-2", "WAL", "pages"):
             wait_for_text(browser, f"[data-position={name}]", r"0/[0-9A-F]+")
+        new_cluster.query('SELECT pg_sleep(1.1) AS "<img src=x>"')
+        wait_for_text(browser, "#query-rows tr", r'Timeout\s+SELECT pg_sleep\(\?\) AS "<img src=x>"')
+        wait_for_text(browser, "#usage-figures section", r"WAL this hour\s+[1-9]")
         save_screenshot(browser, "tenant")
 
     assert [entry for entry in browser.get_log("browser") if entry["level"] == "SEVERE"] == []

@@ -41,7 +41,7 @@ def test_every_node_serves_health_and_valid_metrics(shared_cluster):
 
 
 def test_metrics_follow_the_load_and_include_all_that_alerts_and_the_manual_name(shared_cluster):
-    shared_cluster.create_tenant("measured", "--replicas", "1")
+    shared_cluster.create_tenant("measured", "--replicas", "1", "--storage-quota", "1GB")
     addresses = get_http_addresses(shared_cluster).values()
 
     def get_maximum(name):
@@ -67,6 +67,7 @@ def test_metrics_follow_the_load_and_include_all_that_alerts_and_the_manual_name
     wait_until(lambda: get_maximum("baton_keeper_log_upload_lag_bytes") == 0, "the upload")
     assert get_maximum("baton_compute_term") == shared_cluster.get_tenant("measured")["term"]
     wait_until(lambda: get_maximum("baton_keeper_log_replica_lag_bytes") == 0, "the replica to catch up")
+    wait_until(lambda: shared_cluster.run("usage") and get_maximum("baton_tenant_retained_bytes") > 0, "the sizes")
 
     exported_names = {series.split("{")[0] for address in addresses for series in scrape_metrics(address)}
     exported_names |= {name.removesuffix("_bucket") for name in exported_names}
@@ -81,8 +82,10 @@ def test_suspended_tenant_has_no_series(shared_cluster):
     wait_for_event(shared_cluster, "suspension", "no client", name="idle")
     shared_cluster.run("tenant", "flush", "idle")
     addresses = [address for node_id, address in get_http_addresses(shared_cluster).items() if "page" not in node_id]
+    # The sizes are also reported during a suspension.
+    pattern = re.compile(r'(?!baton_tenant_(current|retained)_bytes).*tenant="idle"')
     wait_until(
-        lambda: not any('tenant="idle"' in series for address in addresses for series in scrape_metrics(address)),
+        lambda: not any(pattern.match(series) for address in addresses for series in scrape_metrics(address)),
         "the series of the tenant to end",
     )
 

@@ -5,6 +5,7 @@ import os
 import re
 import signal
 import struct
+import time
 
 import psutil
 import psycopg
@@ -164,11 +165,35 @@ def test_idle_tenant_is_suspended_and_resumes_on_connection(shared_cluster):
     assert cluster.query("SELECT *, baton.get_term() FROM kept", name="sleepy") == [(7, term + 1)]
 
 
-def test_tenant_with_a_connection_is_not_suspended(shared_cluster):
-    shared_cluster.create_tenant("connected", "--suspend-after=1s")
-    with shared_cluster.connect("connected") as connection:
-        check_stays_running(shared_cluster, "connected")
+@pytest.mark.parametrize("statement", ["BEGIN", "LISTEN news", "CREATE TEMPORARY TABLE pinned ()"])
+def test_session_that_needs_its_compute_prevents_a_suspension(shared_cluster, statement):
+    name = f"after_{statement.split()[0].lower()}"
+    shared_cluster.create_tenant(name)
+    with shared_cluster.connect(name) as connection:
+        connection.execute(statement)
+        shared_cluster.run("tenant", "set", name, "--suspend-after=1s")
+        check_stays_running(shared_cluster, name)
         connection.execute("SELECT 1")
+
+
+def test_idle_sessions_outlast_a_suspension(shared_cluster):
+    cluster = shared_cluster
+    cluster.create_tenant("pooled")
+    with cluster.connect("pooled") as connection, cluster.connect("pooled") as other_connection:
+        connection.execute("SET work_mem = '7MB'; PREPARE get_setting AS SELECT current_setting('work_mem')")
+        cluster.run("tenant", "set", "pooled", "--suspend-after=1s")
+        term = wait_for_suspension(cluster, "pooled")
+        cluster.run("tenant", "set", "pooled", "--suspend-after=0")
+        # A proxy waits 5 s for the keepers to report a suspension.
+        time.sleep(7)
+        assert cluster.get_tenant("pooled")["term"] == term
+        assert connection.execute("EXECUTE get_setting").fetchall() == [("7MB",)]
+        statement = (
+            f"SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE pid = {other_connection.info.backend_pid}"
+        )
+        wait_until(lambda: connection.execute(statement).fetchall(), "the other session on the new primary")
+        with pytest.raises(psycopg.OperationalError):
+            other_connection.execute("SELECT pg_sleep(10)")
 
 
 def test_dead_rows_of_short_terms_add_up_to_an_autovacuum(shared_cluster):

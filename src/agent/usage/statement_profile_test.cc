@@ -1,0 +1,38 @@
+#include "agent/usage/statement_profile.h"
+
+#include <gtest/gtest.h>
+
+#include "agent/usage/statement_text.h"
+
+namespace baton::agent {
+namespace {
+
+TEST(StatementTextTest, ReplacesConstantsAndLists) {
+  EXPECT_EQ(
+      normalize_statement(" SELECT a1,\n\t\"b 'c\" FROM t WHERE id IN (1, -2.5e3,$3) AND x = y-1 + -4 "),
+      "SELECT a1, \"b 'c\" FROM t WHERE id IN (?) AND x = y-? + ?");
+}
+
+TEST(StatementTextTest, NoPrefixRevealsConstantOrComment) {
+  for (const std::string_view sql : {"SELECT 'Z''Z', 'Z'", R"(SELECT E'Z\'Z', 'Z')", R"(SELECT 'Z\', 'Z')",
+                                     "DO $a$ Z $$ Z $a$, $$Z$$", "SELECT /* Z /* ' */ Z */ 'Z'",
+                                     "SELECT -- Z '\r'Z\nZ'", "SELECT a$b$, 'Z$b$Z'", "SELECT \"'\", 'Z'"}) {
+    for (size_t size_bytes = 0; size_bytes <= sql.size(); ++size_bytes)
+      EXPECT_EQ(normalize_statement(sql.substr(0, size_bytes)).find('Z'), std::string::npos) << sql;
+  }
+}
+
+TEST(StatementProfileTest, KeepsExpensiveStatementAmongManyUntilItExpires) {
+  StatementProfile profile;
+  profile.add_sample("a", "CPU", 2s, TimePoint());
+  for (int index = 0; index < 1000; ++index)
+    profile.add_sample("b" + std::to_string(index), "CPU", 1s, TimePoint());
+  const proto::StatementCostList list = profile.list_costs();
+  ASSERT_EQ(list.statements_size(), StatementProfile::kMaxStatementCount);
+  EXPECT_EQ(list.statements(0).seconds().at("CPU"), 2);
+  profile.expire_periods(TimePoint() + StatementProfile::kWindow);
+  EXPECT_TRUE(profile.is_empty());
+}
+
+}  // namespace
+}  // namespace baton::agent

@@ -1,0 +1,242 @@
+#include "controller/usage/usage_collector.h"
+
+#include "catalog/timeline_records.h"
+#include "controller/placement/load_monitor.h"
+#include "controller/tenant/deleted_tenants.h"
+
+namespace baton::controller {
+namespace {
+
+using proto::TenantRecord;
+
+constexpr int kCollectionsPerUpload = 30;
+/// A retained size costs a listing of the tenant's objects.
+constexpr int kUploadsPerListing = 12;
+constexpr Duration kRequestTimeout = 2s;
+/// A size that was measured this soon after a write may precede the write's ingest.
+constexpr std::chrono::microseconds kIngestDelay = 5s;
+constexpr int64_t kRecentHourCount = 3;
+constexpr size_t kMaxConcurrentMeasurementCount = 8;
+
+proto::SizeSample make_sample(const TenantRecord& tenant, uint64_t size_bytes) {
+  proto::SizeSample sample;
+  sample.set_time_us(get_unix_time_us());
+  sample.set_size_bytes(size_bytes);
+  sample.set_timeline(tenant.timeline());
+  return sample;
+}
+
+StatusOr<uint64_t> sum_object_sizes(object_store::ObjectStore& store, const TenantRecord& tenant) {
+  std::set<uint64_t> timelines(tenant.former_timelines().begin(), tenant.former_timelines().end());
+  timelines.insert(tenant.timeline());
+  uint64_t size_bytes = 0;
+  for (const uint64_t timeline : timelines) {
+    ASSIGN_OR_RETURN(const auto objects, store.list(to_string(TimelineId(timeline)) + "/"));
+    for (const object_store::ObjectInfo& object : objects) size_bytes += object.size_bytes;
+  }
+  return size_bytes;
+}
+
+}  // namespace
+
+UsageCollector::UsageCollector(Cluster& cluster, const LeaderElection& election, Duration upload_interval)
+    : cluster_(cluster), election_(election), upload_interval_(upload_interval) {
+  spawn(cluster.node.executor, run_collections());
+  if (cluster.node.object_store) spawn(cluster.node.executor, run_uploads());
+}
+
+Task<> UsageCollector::refresh_usage() {
+  co_await collect_counters();
+  std::vector<Task<Status>> measurements;
+  for (const catalog::TenantPtr& tenant : cluster_.node.catalog->list_tenants()) {
+    if (measurements.size() >= kMaxConcurrentMeasurementCount) break;
+    if (is_current_size_due(*tenant)) measurements.push_back(measure_current_size(tenant));
+    if (is_retained_size_due(*tenant)) measurements.push_back(measure_retained_size(tenant));
+  }
+  co_await await_all(std::move(measurements));
+}
+
+const proto::TenantUsage& UsageCollector::get_current_usage(const TenantRecord& tenant) const {
+  return find_usage(get_hour(get_unix_time_us()), catalog::get_tenant_id(tenant).value);
+}
+
+void UsageCollector::collect_metrics(metrics::Snapshot& snapshot) const {
+  if (!election_.is_leader()) return;
+  for (const catalog::TenantPtr& tenant : cluster_.node.catalog->list_tenants()) {
+    const auto add_gauge = [&](const char* name, const char* help, double value) {
+      if (value > 0)
+        snapshot.add_gauge(name, help, {{"tenant", tenant->name()}, {"project", tenant->project()}}, value);
+    };
+    const proto::TenantUsage& usage = get_current_usage(*tenant);
+    const auto current_bytes = static_cast<double>(usage.current().size_bytes());
+    add_gauge("baton_tenant_current_bytes", "The size of all logged relations", current_bytes);
+    add_gauge("baton_tenant_retained_bytes", "The tenant's objects in the bucket",
+              static_cast<double>(usage.retained().size_bytes()));
+    if (tenant->storage_quota_bytes() == 0) continue;
+    add_gauge("baton_tenant_storage_quota_usage_ratio", "The current size divided by the storage quota",
+              current_bytes / static_cast<double>(tenant->storage_quota_bytes()));
+  }
+}
+
+Task<> UsageCollector::run_collections() {
+  while (true) {
+    co_await sleep_for(upload_interval_ / kCollectionsPerUpload);
+    co_await collect_counters();
+    if (!election_.is_leader()) continue;
+    for (const catalog::TenantPtr& tenant : cluster_.node.catalog->list_tenants()) {
+      if (tenant->storage_quota_bytes() == 0) continue;
+      if (is_current_size_due(*tenant)) (co_await measure_current_size(tenant)).IgnoreError();
+      report_quota_usage(*tenant, get_current_usage(*tenant).current().size_bytes());
+    }
+  }
+}
+
+Task<> UsageCollector::run_uploads() {
+  while (true) {
+    co_await sleep_for(upload_interval_);
+    Status status = co_await load_stored_hours();
+    if (status.ok() && election_.is_leader()) {
+      status.Update(co_await measure_all_sizes());
+      status.Update(co_await upload_hours());
+    } else if (status.ok()) {
+      hours_.erase(hours_.begin(), hours_.upper_bound(get_hour(get_unix_time_us()) - kRecentHourCount));
+    }
+    if (!status.ok()) spdlog::warn("cannot record all usage yet: {}", status);
+  }
+}
+
+Task<> UsageCollector::collect_counters() {
+  std::vector<Task<Status>> copies;
+  for (const catalog::NodePtr& record : cluster_.node.catalog->list_nodes(kAgent)) {
+    if (cluster_.is_live(record->node().id())) copies.push_back(copy_counters(record->node().id()));
+  }
+  co_await await_all(std::move(copies));
+  carry_sizes_over();
+}
+
+Task<Status> UsageCollector::copy_counters(std::string agent_id) {
+  proto::ListUsageRequest request;
+  request.set_after_time_us(cursors_[agent_id]);
+  CO_ASSIGN_OR_RETURN(const auto list,
+                      co_await cluster_.call_node<proto::UsageList>(agent_id, request, kRequestTimeout));
+  cursors_[agent_id] = list.time_us();
+  for (const auto& [hour, hourly_usage] : list.hours()) {
+    std::map<uint64_t, uint64_t> previous_wal_bytes;
+    for (const auto& [tenant_id, usage] : hourly_usage.tenants())
+      previous_wal_bytes[tenant_id] = sum_compute_usage(find_usage(hour, tenant_id)).wal_bytes();
+    merge_usage(hourly_usage, hours_[hour]);
+    for (const auto& [tenant_id, wal_bytes] : previous_wal_bytes) {
+      if (sum_compute_usage(find_usage(hour, tenant_id)).wal_bytes() > wal_bytes)
+        write_times_us_[tenant_id] = get_unix_time_us();
+    }
+  }
+  co_return OkStatus();
+}
+
+void UsageCollector::carry_sizes_over() {
+  const int64_t hour = get_hour(get_unix_time_us());
+  for (const catalog::TenantPtr& tenant : cluster_.node.catalog->list_tenants()) {
+    const proto::TenantUsage& previous = find_usage(hour - 1, catalog::get_tenant_id(*tenant).value);
+    if (previous.current().time_us() > get_current_usage(*tenant).current().time_us())
+      *update_usage(*tenant).mutable_current() = previous.current();
+    if (previous.retained().time_us() > get_current_usage(*tenant).retained().time_us())
+      *update_usage(*tenant).mutable_retained() = previous.retained();
+  }
+}
+
+Task<Status> UsageCollector::load_stored_hours() {
+  const int64_t current_hour = get_hour(get_unix_time_us());
+  for (int64_t hour = current_hour - 1; hour <= current_hour; ++hour) {
+    CO_ASSIGN_OR_RETURN(const proto::HourlyUsage stored,
+                        co_await run_blocking(cluster_.node.blocking_executor,
+                                              [&] { return read_usage(*cluster_.node.object_store, hour); }));
+    merge_usage(stored, hours_[hour]);
+  }
+  carry_sizes_over();
+  co_return OkStatus();
+}
+
+Task<Status> UsageCollector::measure_all_sizes() {
+  Status status;
+  for (const catalog::TenantPtr& tenant : cluster_.node.catalog->list_tenants()) {
+    if (is_current_size_due(*tenant)) status.Update(co_await measure_current_size(tenant));
+    if (is_retained_size_due(*tenant)) CO_RETURN_IF_ERROR(co_await measure_retained_size(tenant));
+  }
+  CO_ASSIGN_OR_RETURN(const auto deleted_tenants, co_await list_deleted_tenants(&cluster_));
+  for (const DeletedTenant& tenant : deleted_tenants) {
+    if (is_retained_size_due(tenant.record))
+      CO_RETURN_IF_ERROR(co_await measure_retained_size(std::make_shared<TenantRecord>(tenant.record)));
+  }
+  co_return status;
+}
+
+Task<Status> UsageCollector::upload_hours() {
+  for (const auto& entry : Hours(hours_)) {
+    CO_RETURN_IF_ERROR(co_await run_blocking(cluster_.node.blocking_executor, [&] {
+      return store_usage(*cluster_.node.object_store, entry.first, entry.second);
+    }));
+    if (entry.first <= get_hour(get_unix_time_us()) - kRecentHourCount) hours_.erase(entry.first);
+  }
+  co_return OkStatus();
+}
+
+Task<Status> UsageCollector::measure_current_size(catalog::TenantPtr tenant) {
+  CO_ASSIGN_OR_RETURN(const uint64_t size_bytes, co_await fetch_tenant_size_bytes(&cluster_, tenant));
+  *update_usage(*tenant).mutable_current() = make_sample(*tenant, size_bytes);
+  if (!is_current_size_due(*tenant)) write_times_us_.erase(catalog::get_tenant_id(*tenant).value);
+  co_return OkStatus();
+}
+
+Task<Status> UsageCollector::measure_retained_size(catalog::TenantPtr tenant) {
+  CO_ASSIGN_OR_RETURN(const uint64_t size_bytes, co_await run_blocking(cluster_.node.blocking_executor, [&] {
+                        return sum_object_sizes(*cluster_.node.object_store, *tenant);
+                      }));
+  *update_usage(*tenant).mutable_retained() = make_sample(*tenant, size_bytes);
+  co_return OkStatus();
+}
+
+void UsageCollector::report_quota_usage(const TenantRecord& tenant, uint64_t size_bytes) {
+  constexpr uint64_t kWarningPercentage = 80;
+  const uint64_t percentage = 100 * size_bytes / tenant.storage_quota_bytes();
+  const uint64_t tenant_id = catalog::get_tenant_id(tenant).value;
+  if (percentage < kWarningPercentage) {
+    warned_tenant_ids_.erase(tenant_id);
+  } else if (warned_tenant_ids_.insert(tenant_id).second) {
+    cluster_.node.events->record_event(TimelineId(tenant.timeline()), "storage_quota",
+                                       fmt::format("the relations use {}% of the storage quota of {} MiB",
+                                                   percentage, tenant.storage_quota_bytes() / kMiB));
+  }
+}
+
+bool UsageCollector::is_current_size_due(const TenantRecord& tenant) const {
+  const proto::SizeSample& sample = get_current_usage(tenant).current();
+  const auto write_time = write_times_us_.find(catalog::get_tenant_id(tenant).value);
+  const bool has_written =
+      write_time != write_times_us_.end() && sample.time_us() < write_time->second + kIngestDelay.count();
+  return tenant.state() == TenantRecord::ACTIVE && (has_written || sample.timeline() != tenant.timeline());
+}
+
+bool UsageCollector::is_retained_size_due(const TenantRecord& tenant) const {
+  const auto age = (get_unix_time_us() - get_current_usage(tenant).retained().time_us()) * 1us;
+  return cluster_.node.object_store && tenant.state() != TenantRecord::CREATING &&
+         age >= kUploadsPerListing * upload_interval_;
+}
+
+const proto::TenantUsage& UsageCollector::find_usage(int64_t hour, uint64_t tenant_id) const {
+  const auto entry = hours_.find(hour);
+  return entry != hours_.end() && entry->second.tenants().contains(tenant_id)
+             ? entry->second.tenants().at(tenant_id)
+             : proto::TenantUsage::default_instance();
+}
+
+proto::TenantUsage& UsageCollector::update_usage(const TenantRecord& tenant) {
+  const int64_t time_us = get_unix_time_us();
+  proto::TenantUsage& usage =
+      (*hours_[get_hour(time_us)].mutable_tenants())[catalog::get_tenant_id(tenant).value];
+  usage.set_name(tenant.name());
+  usage.set_project(tenant.project());
+  usage.set_update_time_us(time_us);
+  return usage;
+}
+
+}  // namespace baton::controller

@@ -1,0 +1,58 @@
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "controller/cluster.h"
+#include "controller/leader_election.h"
+#include "controller/usage/usage_records.h"
+
+namespace baton::controller {
+
+/// Every controller copies the agents' counters, and keeps the last few hours in memory. The leader also
+/// measures sizes, and merges everything into object storage.
+class UsageCollector {
+ public:
+  using Hours = std::map<int64_t, proto::HourlyUsage>;
+
+  UsageCollector(Cluster& cluster, const LeaderElection& election, Duration upload_interval);
+
+  /// Copies the agents' counters now, and measures a few of the sizes that are due.
+  Task<> refresh_usage();
+  /// Object storage may have more about these hours.
+  [[nodiscard]] Hours copy_recent_hours() const { return hours_; }
+  [[nodiscard]] const proto::TenantUsage& get_current_usage(const proto::TenantRecord& tenant) const;
+  void collect_metrics(metrics::Snapshot& snapshot) const;
+
+ private:
+  Task<> run_collections();
+  Task<> run_uploads();
+  Task<> collect_counters();
+  Task<Status> copy_counters(std::string agent_id);
+  /// A size stays valid in the next hour, unless its tenant has been deleted.
+  void carry_sizes_over();
+  Task<Status> load_stored_hours();
+  Task<Status> measure_all_sizes();
+  Task<Status> upload_hours();
+  Task<Status> measure_current_size(catalog::TenantPtr tenant);
+  Task<Status> measure_retained_size(catalog::TenantPtr tenant);
+  void report_quota_usage(const proto::TenantRecord& tenant, uint64_t size_bytes);
+
+  [[nodiscard]] bool is_current_size_due(const proto::TenantRecord& tenant) const;
+  [[nodiscard]] bool is_retained_size_due(const proto::TenantRecord& tenant) const;
+  [[nodiscard]] const proto::TenantUsage& find_usage(int64_t hour, uint64_t tenant_id) const;
+  proto::TenantUsage& update_usage(const proto::TenantRecord& tenant);
+
+  Cluster& cluster_;
+  const LeaderElection& election_;
+  const Duration upload_interval_;
+  Hours hours_;
+  /// By agent: the after_time_us of the next request.
+  std::map<std::string, int64_t> cursors_;
+  /// By tenant id: when this controller last found new WAL.
+  std::map<uint64_t, int64_t> write_times_us_;
+  /// The ids of the tenants that are above the warning threshold of their quota.
+  std::set<uint64_t> warned_tenant_ids_;
+};
+
+}  // namespace baton::controller
