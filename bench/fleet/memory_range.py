@@ -4,7 +4,6 @@ Each tenant's rate and working set swing tenfold. A transaction reads 50 rows an
 """
 
 import argparse
-import contextlib
 import json
 import math
 import os
@@ -14,10 +13,9 @@ import time
 from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
 from dataclasses import dataclass
 
-import psutil
 import psycopg
 
-from bench.support.cluster import LocalCluster, make_parser, run_psql, start_cluster
+from bench.support.cluster import LocalCluster, make_parser, measure_resident_mb, run_psql, start_cluster
 from bench.support.statistics import summarize_latencies
 
 # A row fills its page, which gives a large working set with little WAL.
@@ -79,16 +77,6 @@ def run_day(tenant: Tenant, start_time: float, day_seconds: float) -> list[float
         if connection.execute("SELECT sum(version) FROM item").fetchone() != (tenant.update_count,):
             raise RuntimeError(f"{tenant.name} does not have its {tenant.update_count} updates")
     return latencies_ms
-
-
-def measure_resident_mb(pids: set[int]) -> float:
-    """Returns the proportional set size of the processes `pids` and their children."""
-    size_bytes = 0
-    for process in psutil.process_iter():
-        with contextlib.suppress(psutil.NoSuchProcess):
-            if process.pid in pids or process.ppid() in pids:
-                size_bytes += process.memory_full_info().pss
-    return size_bytes / 2**20
 
 
 def read_accounted_mb_seconds(cluster: LocalCluster) -> float:

@@ -47,6 +47,16 @@ def get_directory_usage(directory: Path, excluded_names: frozenset[str] = frozen
     return size_bytes, file_count
 
 
+def measure_resident_mb(pids: set[int]) -> float:
+    """Returns the proportional set size of the processes `pids` and their children."""
+    size_bytes = 0
+    for process in psutil.process_iter():
+        with contextlib.suppress(psutil.NoSuchProcess):
+            if process.pid in pids or process.ppid() in pids:
+                size_bytes += process.memory_full_info().pss
+    return size_bytes / 2**20
+
+
 @dataclass
 class LocalCluster:
     baton: Path
