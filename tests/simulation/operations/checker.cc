@@ -1,5 +1,7 @@
 #include "simulation/operations/checker.h"
 
+#include <map>
+
 #include "controller/operation/audit_entry.h"
 #include "simulation/operations/controller.h"
 
@@ -59,8 +61,8 @@ void Checker::check_operation(const Operation& operation) {
     const auto settings =
         world_.find_record<TenantRecord>(catalog::get_tenant_key(previous.name()))->settings();
     world_.check_invariant(
-        std::ranges::equal(settings, previous.settings(),
-                           [](const auto& left, const auto& right) { return left.second == right.second; }),
+        std::map<std::string, std::string>(settings.begin(), settings.end()) ==
+            std::map<std::string, std::string>(previous.settings().begin(), previous.settings().end()),
         "refused settings have stayed");
   }
   if (operation.error_code() != 0) return;
