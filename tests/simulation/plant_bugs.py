@@ -9,6 +9,7 @@ instead fail that test.
 import argparse
 import json
 import os
+import re
 import shlex
 import subprocess
 import sys
@@ -67,16 +68,19 @@ def find_bug(name: str, bug: dict[str, str], options: argparse.Namespace) -> boo
     """Prints the first failing schedule or test, and returns whether there was one."""
     if "unit_test" in bug:
         return find_bug_with_unit_test(name, bug)
+    program_name = bug.get("program", "simulate")
+    arguments = [] if "program" in bug else [f"--seconds={options.seconds}"]
     with tempfile.TemporaryDirectory(prefix="baton-planted-bug-") as directory:
-        command = [
-            str(build_program(bug.get("program", "simulate"), bug, Path(directory))),
-            f"--count={options.count}",
-        ]
-        if "program" not in bug:
-            command.append(f"--seconds={options.seconds}")
-        result = subprocess.run(command, capture_output=True, text=True)
-    is_found = result.returncode != 0 and "seed " in result.stderr
-    print(f"{name}: {' '.join(result.stderr.splitlines()) if is_found else 'NOT FOUND'}", flush=True)
+        program = build_program(program_name, bug, Path(directory))
+        result = subprocess.run([program, f"--count={options.count}", *arguments], capture_output=True, text=True)
+    match = re.search(r"seed (\d+)", result.stderr)
+    if result.returncode == 0 or match is None:
+        print(f"{name}: NOT FOUND", flush=True)
+        return False
+    control_program = BUILD_DIRECTORY / "bin" / program_name
+    is_found = subprocess.run([control_program, f"--seed={match[1]}", *arguments], capture_output=True).returncode == 0
+    prefix = "" if is_found else "NOT FOUND, because this also fails without the bug: "
+    print(f"{name}: {prefix}{' '.join(result.stderr.splitlines())}", flush=True)
     return is_found
 
 
@@ -90,7 +94,8 @@ def main() -> int:
     options = parser.parse_args()
     if unknown_names := set(options.names) - set(bugs):
         parser.error(f"unknown bugs: {', '.join(sorted(unknown_names))}")
-    subprocess.run([REPOSITORY / "baton", "build", "simulate", "simulate_operations", "keeper_test"], check=True)
+    targets = ["simulate", "simulate_operations", "keeper_test", "proxy_test"]
+    subprocess.run([REPOSITORY / "baton", "build", *targets], check=True)
     with ThreadPoolExecutor(options.jobs) as executor:
         results = list(executor.map(lambda name: find_bug(name, bugs[name], options), options.names or bugs))
     print(f"found {sum(results)} of {len(results)} planted bugs")

@@ -84,6 +84,25 @@ TEST_F(ExclusionTest, CertificateOfReleasedExclusionProvesNothing) {
   EXPECT_THAT(list_awaited_nodes(0), ElementsAre("keeper-2"));
 }
 
+TEST_F(ExclusionTest, RevokedCertificateProvesNothingAlthoughBothWitnessesListItsExclusion) {
+  hosts[0].has_witness_outage = true;
+  cluster.object_store->has_outage = true;
+  hosts[2].start();
+  ASSERT_TRUE(wait_until_active(2));
+  cluster.run_for(2s);
+  hosts[1].set_isolated(true);
+  ASSERT_TRUE(commit_frames(writer, 5));
+  writer.stop();
+  hosts[2].kill();
+  hosts[0].wipe();
+  hosts[0].has_witness_outage = false;
+  cluster.object_store->has_outage = false;
+  hosts[1].set_isolated(false);
+  hosts[0].start();
+  EXPECT_FALSE(wait_until_active(0, 30s));
+  EXPECT_THAT(list_awaited_nodes(0), ElementsAre("keeper-2"));
+}
+
 /// Keeper 0 has released its exclusion and committed with keeper 2, but keeper 1 still has the certificate.
 /// Keepers 0 and 2 are down, and etcd is restored to before the release.
 class RestoredEtcdTest : public ExclusionTest {
@@ -184,6 +203,23 @@ TEST_F(RecoveryTest, BrokenLinkBetweenTwoKeepersExcludesNeither) {
   hosts[2].kill();
   cluster.run_for(10s);
   EXPECT_TRUE(commit_frames(writer, 1, 1000, 100ms));
+}
+
+TEST_F(RecoveryTest, RestartedKeeperIsNotExcludedForPollsThatItsPredecessorLost) {
+  cluster.run_for(1s);
+  hosts[2].set_isolated(true);
+  cluster.run_for(900ms);
+  hosts[2].cut_power();
+  hosts[2].set_isolated(false);
+  hosts[2].start();
+  EXPECT_FALSE(cluster.run_until([&] { return !get_state(0).excluded_keeper_ids().empty(); }, 3s));
+}
+
+TEST_F(RecoveryTest, KeeperThatSendsPollsButCannotSyncIsExcluded) {
+  cluster.run_for(1s);
+  hosts[2].sync_latency = 1min;
+  ASSERT_TRUE(commit_frames(writer, 1, 1000, 100ms));
+  EXPECT_TRUE(cluster.run_until([&] { return !get_state(0).excluded_keeper_ids().empty(); }, 3s));
 }
 
 TEST_F(RecoveryTest, ExclusionOfThousandsOfIdleLogsTakesFewSyncsAndRequests) {

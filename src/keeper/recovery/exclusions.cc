@@ -60,6 +60,10 @@ void Exclusions::exclude_peer(const std::string& peer_id) {
   handlers_.handle_progress();
 }
 
+void Exclusions::withdraw_proposal(const std::string& peer_id) {
+  if (proposals_.erase(peer_id) > 0) outdated_witnesses_.insert(kWitnesses.begin(), kWitnesses.end());
+}
+
 void Exclusions::discard_unused_entries() {
   proto::KeeperState& state = store_.get_state();
   if (environment_.get_time() < next_discard_time_ ||
@@ -185,7 +189,7 @@ void Exclusions::handle_reply(const proto::PollPeerRequest& request, const proto
     if (exclusion.phase() == Exclusion::RELEASING && progress != progress_.end())
       has_new_record |= progress->second.records.peer_ids.insert(peer_id).second;
   }
-  if (proposals_.erase(peer_id) > 0) outdated_witnesses_.insert(kWitnesses.begin(), kWitnesses.end());
+  withdraw_proposal(peer_id);
   advance_release(peer_id);
   if (has_new_record) handlers_.handle_progress();
 }

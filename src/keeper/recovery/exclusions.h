@@ -45,6 +45,8 @@ class Exclusions {
   [[nodiscard]] bool can_exclude_peer(const std::string& peer_id) const;
   /// The exclusion takes effect once both witnesses list it, unless the peer answers first.
   void exclude_peer(const std::string& peer_id);
+  /// Cancels exclude_peer, unless its exclusion has taken effect.
+  void withdraw_proposal(const std::string& peer_id);
   /// Ends the exclusions and certificates of keepers that share no log with this one. Requires that the
   /// journal has all logs of the catalog.
   void discard_unused_entries();

@@ -59,6 +59,10 @@ void PeerPoller::handle_request(const proto::PollPeerRequest& request,
   if (const auto entry = peers_.find(request.keeper_id()); entry != peers_.end()) {
     Peer& peer = entry->second;
     record_silent_peers(peer, request.silent_peer_ids());
+    if (store_.get_incarnation(request.keeper_id()) > peer.polled_incarnation) {
+      peer.earliest_exclusion_time = environment_.get_time() + options_.peer_silence_timeout;
+      exclusions_.withdraw_proposal(request.keeper_id());
+    }
     // An excluded peer has returned.
     if (peer.is_silent) peer.next_heartbeat_time = {};
   }
@@ -121,8 +125,10 @@ void PeerPoller::tick() {
 }
 
 void PeerPoller::exclude_silent_peers() {
+  const TimePoint now = environment_.get_time();
   for (const auto& [peer_id, peer] : peers_) {
-    if (!peer.is_silent || !exclusions_.can_exclude_peer(peer_id)) continue;
+    if (!peer.is_silent || now < peer.earliest_exclusion_time || !exclusions_.can_exclude_peer(peer_id))
+      continue;
     if (std::ranges::any_of(store_.get_logs(), [&, &silent_id = peer_id](const auto& entry) {
           return is_silent_for_other_voters(*entry.second, silent_id);
         })) {
@@ -208,6 +214,7 @@ void PeerPoller::send_request(Peer& peer) {
     if (log.acceptor.get_term() != Term()) entry.set_start_lsn(log.acceptor.get_metadata().start_lsn());
   }
   peer.is_request_running = true;
+  peer.polled_incarnation = store_.get_incarnation(peer.node.id());
   if (!peer.unanswered_time) peer.unanswered_time = now;
   environment_.poll_peer(peer.node, *request, kPollTimeout,
                          [this, &peer, request](const StatusOr<proto::PollPeerReply>& reply) {

@@ -49,6 +49,10 @@ class PeerPoller {
     /// When the first request after the last reply was sent.
     std::optional<TimePoint> unanswered_time;
     bool is_silent = false;
+    /// The peer's latest known incarnation when the last request was sent.
+    uint64_t polled_incarnation = 0;
+    /// A restarted peer is not excluded while the request to its former process awaits its timeout.
+    TimePoint earliest_exclusion_time;
     /// The keepers that this peer last reported as silent.
     absl::btree_set<std::string> silent_peer_ids;
   };
