@@ -1,5 +1,7 @@
 #include "compute/gateway/backend_table.h"
 
+#include <unistd.h>
+
 #include "common/bytes.h"
 #include "compute/gateway/connection_routing.h"
 
@@ -25,12 +27,20 @@ size_t get_event_size(std::string_view bytes) {
   return sizeof(EventHeader) + load_value<EventHeader>(bytes.data()).body_bytes;
 }
 
+/// The postmaster sends SIGQUIT once it has logged the backend's crash, which can take long under memory
+/// pressure. Until then, the gateway must report neither the end of that session nor a handover.
+[[noreturn]] void wait_for_crash_shutdown() {
+  constexpr unsigned kTimeoutSeconds = 10;
+  sleep(kTimeoutSeconds);
+  _exit(2);
+}
+
 }  // namespace
 
 bool BackendTable::start_backend(uint32_t backend_index) {
   BackendSlot& slot = shared_state.backends[backend_index];
   slot.command = Command::kNone;
-  slot.is_sleeping = slot.is_event_ring_full = false;
+  slot.is_sleeping = slot.is_event_ring_full = slot.has_exited_normally = false;
   slot.events.reset_positions();
   StatusOr<FileDescriptor> connection = start_backend_process(postmaster_address_, backend_index);
   if (!connection.ok()) {
@@ -96,8 +106,10 @@ void BackendTable::read_events(uint32_t backend_index, EventHandler handle_event
 }
 
 std::string BackendTable::remove_backend(uint32_t backend_index, EventHandler handle_event) {
-  shared_state.backends[backend_index].is_sleeping = false;
-  shared_state.backends[backend_index].pid = 0;
+  BackendSlot& slot = shared_state.backends[backend_index];
+  if (slot.pid != 0 && !slot.has_exited_normally) wait_for_crash_shutdown();
+  slot.is_sleeping = false;
+  slot.pid = 0;
   read_events(backend_index, handle_event);
   return std::exchange(backends_[backend_index], {}).error_response;
 }

@@ -26,6 +26,7 @@ extern "C" {
 #include "libpq/pqformat.h"
 #include "libpq/protocol.h"
 #include "postmaster/postmaster.h"
+#include "storage/ipc.h"
 #include "storage/procnumber.h"
 #include "tcop/backend_startup.h"
 #include "tcop/tcopprot.h"
@@ -347,6 +348,7 @@ void become_pooled_backend(BackendSlot& backend) {
   MyBackendType = B_BACKEND;
   session::init_pooled_backend(pool.role_oid, pool.database_oid);
   redirect_output(finish_request);
+  on_proc_exit([](int /*code*/, Datum /*argument*/) { own_backend->has_exited_normally = true; }, 0);
 
   static const std::pair reserved_counts(SuperuserReservedConnections, ReservedConnections);
   if (backend.may_use_reserved_connection) SuperuserReservedConnections = ReservedConnections = 0;

@@ -128,6 +128,8 @@ struct alignas(kCacheLineBytes) BackendSlot {
   /// The backend sets these before kStarted.
   pid_t pid;
   int process_number;
+  /// Set by proc_exit(). A started backend that ends without it has crashed.
+  std::atomic<bool> has_exited_normally;
 
   /// The backend resets it to kNone when it obeys.
   std::atomic<Command> command;

@@ -133,7 +133,7 @@ class ClientSession {
   /// handle_compute_loss follows shortly, the driver calls confirm_interruption.
   [[nodiscard]] bool is_interrupted() const { return phase_ == Phase::kAttached && is_interrupted_; }
   /// Whether the cause of the interruption also makes the agent replace the compute.
-  [[nodiscard]] bool expects_swap() const;
+  [[nodiscard]] bool expects_swap() const { return expects_swap_; }
   /// Ends the session. With a request outstanding, that waits in kUnresolved, so that the client learns
   /// whether the request took effect.
   void confirm_interruption();
@@ -318,6 +318,7 @@ class ClientSession {
   bool has_outside_effect_ = false;
   bool is_closed_by_compute_ = false;
   bool is_interrupted_ = false;
+  bool expects_swap_ = false;
   /// Implies is_interrupted_, until release_replies returns.
   bool has_repetition_failed_ = false;
   /// The session does not continue on another compute.

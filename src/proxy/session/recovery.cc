@@ -52,12 +52,6 @@ void ClientSession::handle_handover() {
   release_replies();
 }
 
-bool ClientSession::expects_swap() const {
-  return !interruption_error_.empty() &&
-         find_error_field(std::string_view(interruption_error_).substr(kMessageHeaderBytes),
-                          error_field::kMessage) == kFullDiskMessage;
-}
-
 void ClientSession::confirm_interruption() {
   is_interruption_confirmed_ = true;
   handle_compute_loss();
@@ -183,6 +177,7 @@ void ClientSession::detach() {
   term_check_ = nullptr;
   primary_ = nullptr;
   can_write_ = has_outside_effect_ = is_closed_by_compute_ = is_interrupted_ = has_repetition_failed_ = false;
+  expects_swap_ = false;
   setup_step_ = SetupStep::kDone;
   held_chunks_.clear();
   next_state_changes_.clear();

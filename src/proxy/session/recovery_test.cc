@@ -145,6 +145,7 @@ TEST_F(RecoveryTest, CrashWarningIsWithheldAndTheLogDecides) {
   send_request("B E S");
   session_.handle_reply({.bytes = encode_words("2") + encode_message('N', "VWARNING\0Rquickdie\0\0"s)});
   confirm_tickets();
+  EXPECT_TRUE(session_.expects_swap());
   crash_compute({{0, make_commit("2 C Z:I")}});
   move_session();
   EXPECT_EQ(read_client(), "2 C Z:I");

@@ -286,7 +286,7 @@ void ClientSession::detect_interruption(std::string_view message) {
   const std::string_view body = message.substr(kMessageHeaderBytes);
   // PostgreSQL's crash warning claims a rollback, which only the log can establish.
   if (message[0] == backend::kNotice)
-    is_interrupted_ = find_error_field(body, error_field::kRoutine) == "quickdie";
+    is_interrupted_ = expects_swap_ = find_error_field(body, error_field::kRoutine) == "quickdie";
   if (message[0] != backend::kError || find_error_field(body, error_field::kSeverity) == "ERROR") return;
   const std::string_view code = find_error_field(body, error_field::kSqlState);
   if (code == sqlstate::kCannotConnectNow && setup_step_ == SetupStep::kOpen) {
@@ -298,6 +298,8 @@ void ClientSession::detect_interruption(std::string_view message) {
     // A fatal error can follow a commit, so only the log shows whether the request had an effect.
     is_interrupted_ = true;
     interruption_error_ = message;
+    expects_swap_ = find_error_field(body, error_field::kSeverity) == "PANIC" ||
+                    find_error_field(body, error_field::kMessage) == kFullDiskMessage;
   }
 }
 
