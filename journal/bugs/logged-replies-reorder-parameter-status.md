@@ -7,12 +7,13 @@ request's row, and decoded that row wrongly.
 
 **Cause.** A logged reply has no ParameterStatus. The proxy inserted the successor's final values into the first logged reply.
 
-**Fix.** They go into the reply whose record changes the settings. If two replies may change parameters, the values between them are unknown, and the
-requests behind the first get `08007`.
+**Fix.** The backend predicts the ParameterStatus messages before its commit, and logs them with the reply. No reply waits for a successor any more.
 
-**Limits.** If the session ends before a successor has opened it, its logged replies still arrive without any ParameterStatus.
+**Failed attempt.** The successor's values first went into the reply whose record changed the settings. Two such replies then gave `08007`, even for settings that have no
+ParameterStatus, and a session that ended before it had a successor got none.
 
-**Cost.** That `08007`. An independent tester (a model), area `last fixes`, showed that it also follows changes of settings that have no
-ParameterStatus, whose replies were right before. That case is open, in `tests/known_issues/test_open_reply_bugs.py`; the wrong rows were worse.
+**Limits.** `is_superuser` changes during the commit, so the successor reports it later. A reply is not logged if a reported value is not ASCII, because its conversion could fail.
+
+**Cost.** Each commit tests the flags of 14 settings. Not measured.
 
 **Test.** `tests/integration/proxy/test_logged_pipeline_replies.py`. The cases `last` and `both` failed without the fix.

@@ -18,6 +18,7 @@ next compute had reported the session's parameters.
 
 The proxy withholds a logged reply's ReadyForQuery until the next compute has opened the session, and inserts the changed
 parameters before it. If the session ends first, the reply is completed before the fatal error.
+[Logging those messages](logged-replies-reorder-parameter-status.md) has since replaced this.
 
 ## Failed attempts
 

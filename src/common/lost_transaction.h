@@ -48,7 +48,12 @@ inline constexpr uint64_t kTerminationRequestNumber = UINT64_MAX;
 /// The key of a StateUpdate whose one byte has the characteristics of the open transaction block, which
 /// AND CHAIN continues. Not every compute reports it, so it is valid only until the next attachment, which
 /// gets it in OpenSession.transaction_mode instead of an entry.
+/// In a commit record, it says that the commit has chained a transaction with this mode.
 inline constexpr std::string_view kTransactionModeKey = "%";
+
+/// In a commit record, a key that is no entry: the reply ends with the Execute message that has committed,
+/// and further messages of the request may follow.
+inline constexpr std::string_view kUnfinishedRequestKey = ">";
 
 /// A session's first attachment has a random key, and each later one has the next number.
 inline bool is_later_attachment(uint64_t session_key, uint64_t other_key) {

@@ -1,7 +1,9 @@
 #include "compute/log/request_log.h"
 
+#include <absl/strings/ascii.h>
 #include <arpa/inet.h>
 
+#include <algorithm>
 #include <array>
 #include <string>
 
@@ -9,6 +11,7 @@
 #include "common/lost_transaction.h"
 #include "compute/log/reply_dependency.h"
 #include "compute/session/session_state.h"
+#include "compute/sql/lost_transaction.h"
 #include "wal/baton_records.h"
 #include "wal/request_record.h"
 
@@ -41,27 +44,34 @@ std::string commit_trailer;
 std::string standalone_record;
 bool has_no_repeat_record = false;
 bool is_outside_effect_announced = false;
+/// AND CHAIN continues such a subtransaction's mode, which is no longer visible at the commit.
+bool has_committed_read_only_subtransaction = false;
 void (*previous_send_hook)() = nullptr;
 
-void append_command_complete(const QueryCompletion& completion) {
-  std::array<char, COMPLETION_TAG_BUFSIZE> tag;
-  const size_t size_bytes = BuildQueryCompletionString(tag.data(), &completion, /*nameonly=*/false) + 1;
-  reply.push_back(PqMsg_CommandComplete);
-  append_value(reply, htonl(sizeof(uint32_t) + size_bytes));
-  reply.append(tag.data(), size_bytes);
+void append_message(char type, std::string_view body) {
+  reply.push_back(type);
+  append_value(reply, htonl(sizeof(uint32_t) + body.size()));
+  reply.append(body);
 }
 
-/// Returns the request's reply if nothing but its delivery remains after the current commit.
+/// Returns the request's reply through the message that is committing, if nothing but its delivery remains of
+/// that message.
 std::optional<std::string_view> predict_reply() {
-  if (CommittingMessageType == 0 || IsTransactionChained() ||
-      (CommittingMessageType == PqMsg_Execute && !request->is_next_message_sync())) {
-    return std::nullopt;
-  }
-  const std::optional<std::string_view> prefix = request->get_reply();
+  const std::optional<std::string_view> prefix =
+      CommittingMessageType != 0 ? request->get_reply() : std::nullopt;
   if (!prefix) return std::nullopt;
   reply = *prefix;
-  if (CommittingCompletion != nullptr) append_command_complete(*CommittingCompletion);
-  if (reply.size() > wal::RequestRecord::kMaxFieldBytes) return std::nullopt;
+  if (CommittingCompletion != nullptr) {
+    std::array<char, COMPLETION_TAG_BUFSIZE> tag;
+    const size_t tag_bytes = BuildQueryCompletionString(tag.data(), CommittingCompletion, /*nameonly=*/false);
+    append_message(PqMsg_CommandComplete, {tag.data(), tag_bytes + 1});
+  }
+  bool needs_conversion = false;
+  session::predict_parameter_reports([&](std::string_view body) {
+    needs_conversion |= !std::ranges::all_of(body, absl::ascii_isascii);
+    append_message(PqMsg_ParameterStatus, body);
+  });
+  if (needs_conversion || reply.size() > wal::RequestRecord::kMaxFieldBytes) return std::nullopt;
   return reply;
 }
 
@@ -80,6 +90,29 @@ wal::RequestRecord make_record() {
   return {.session_key = request->session_key, .request_number = request->request_number};
 }
 
+/// Tells the proxy how the request continues, unless it ends outside a transaction. Returns false if the
+/// record cannot describe that.
+bool describe_continuation(wal::RequestRecord& record) {
+  const bool is_unfinished = CommittingMessageType == PqMsg_Execute && !request->is_next_message_sync();
+  const bool is_chained = IsTransactionChained();
+  if (!is_unfinished && !is_chained) return true;
+  // A further outside effect of this request would have no record behind this one.
+  const bool is_describable =
+      is_unfinished ? !is_chained && !has_no_repeat_record : !has_committed_read_only_subtransaction;
+  const uint8_t mode = get_transaction_mode();
+  if (!is_describable || !record.state_changes) return false;
+  const bool is_appended =
+      is_chained ? wal::append_state_change(kTransactionModeKey, view_bytes(mode), state_changes)
+                 : wal::append_state_change(kUnfinishedRequestKey, std::nullopt, state_changes);
+  record.state_changes = is_appended ? std::optional<std::string_view>(state_changes) : std::nullopt;
+  return is_appended;
+}
+
+void watch_subtransaction(SubXactEvent event, SubTransactionId /*id*/, SubTransactionId /*parent_id*/,
+                          void* /*argument*/) {
+  has_committed_read_only_subtransaction |= event == SUBXACT_EVENT_PRE_COMMIT_SUB && XactReadOnly;
+}
+
 void build_commit_trailer() {
   commit_trailer.clear();
   // An exiting backend has aborted the request's transaction, and commits only its own cleanup.
@@ -87,6 +120,7 @@ void build_commit_trailer() {
   wal::RequestRecord record = make_record();
   record.state_changes = encode_state_changes();
   record.reply = predict_reply();
+  if (record.reply && !describe_continuation(record)) record.reply.reset();
   wal::append_request_record(record, commit_trailer);
 }
 
@@ -116,12 +150,13 @@ void confirm_term_of_wal_sender() {
 
 void init_request_log() {
   pre_commit_record_hook = build_commit_trailer;
+  RegisterSubXactCallback(watch_subtransaction, nullptr);
   previous_send_hook = std::exchange(pq_send_hook, confirm_term_of_wal_sender);
 }
 
 void begin_request(const RequestContext& context) {
   request = context;
-  has_no_repeat_record = is_outside_effect_announced = false;
+  has_no_repeat_record = is_outside_effect_announced = has_committed_read_only_subtransaction = false;
   retained_changes.clear();
   has_all_retained_changes = true;
   reset_reply_dependency();

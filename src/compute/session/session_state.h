@@ -116,6 +116,9 @@ void collect_partial_state_changes(ChangeVisitor visit_change);
 /// described, in which case the session must be disconnected if the request's reply is lost.
 /// Call it outside a critical section.
 [[nodiscard]] bool peek_state_changes(ChangeVisitor visit_change);
+/// Passes the body of each ParameterStatus message that would follow that commit, except that of
+/// is_superuser. The bodies are in the database's encoding.
+void predict_parameter_reports(absl::FunctionRef<void(std::string_view body)> visit_report);
 
 /// Returns the attached session's pin. Inside a transaction, it counts only state that would survive
 /// a rollback. When a pinned session closes, its backend must exit.

@@ -2,6 +2,10 @@
 
 #include "compute/session/setting_records.h"
 
+extern "C" {
+#include "pgtime.h"
+}
+
 namespace baton::compute::session {
 namespace {
 
@@ -105,6 +109,12 @@ std::string_view get_consumed_bytes(std::string_view start, const EntryReader& r
 }
 
 }  // namespace
+
+void append_reported_value(std::string& output, config_generic* setting) {
+  const config_var_value value = get_state_after_transaction(setting, ReportMode::kPeek).prior;
+  if (std::string_view(setting->name) != "TimeZone") return append_value_text(output, setting, value.val);
+  output.append(pg_get_timezone_name(*static_cast<pg_tz**>(value.extra))).push_back('\0');
+}
 
 SettingValue read_setting_value(EntryReader& reader) {
   const std::string_view start = reader.get_remaining();

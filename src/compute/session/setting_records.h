@@ -45,6 +45,8 @@ SettingValue read_setting_value(EntryReader& reader);
 
 /// Appends the record of `setting` as it would be after a rollback (kCollect) or a commit (kPeek).
 void append_setting_record(std::string& output, config_generic* setting, ReportMode mode);
+/// Appends the zero-terminated text that SHOW would return after a commit, for a setting with GUC_REPORT.
+void append_reported_value(std::string& output, config_generic* setting);
 void append_reset_value(std::string& output, config_generic* setting);
 
 config_var_val get_current_value(config_generic* setting);

@@ -130,6 +130,19 @@ void forget_reported_settings() {
   attached_session->reported_defaults_hash = reported_defaults_hash;
 }
 
+void predict_parameter_reports(absl::FunctionRef<void(std::string_view body)> visit_report) {
+  for (config_generic* setting : reported_settings) {
+    if (setting->stack == nullptr && (setting->status & GUC_NEEDS_REPORT) == 0) continue;
+    // The assign hooks of other settings change the internal ones, also during the commit.
+    if (setting->context == PGC_INTERNAL) continue;
+    std::string body = std::string(setting->name) + '\0';
+    const size_t value_offset = body.size();
+    append_reported_value(body, setting);
+    if (setting->last_reported == nullptr || strcmp(setting->last_reported, &body[value_offset]) != 0)
+      visit_report(body);
+  }
+}
+
 bool has_placeholder(std::string_view prefix) {
   return std::ranges::any_of(list_session_settings(), [&](const config_generic* setting) {
     return (setting->flags & GUC_CUSTOM_PLACEHOLDER) != 0 &&

@@ -1,19 +1,26 @@
 #include "proxy/outcome/outcome_scanner.h"
 
+#include <algorithm>
+
+#include "common/lost_transaction.h"
+#include "proxy/pg_protocol.h"
+
 namespace baton::proxy {
-namespace {
-
-constexpr std::string_view kIdleReadyForQuery("Z\0\0\0\5I", 6);
-
-}  // namespace
 
 Status add_request_record(const wal::RequestRecord& record, bool is_commit, TermOutcome& outcome) {
   RequestOutcome& request = outcome.requests[{record.session_key, record.request_number}];
   request.has_commit |= is_commit;
   request.has_lost_state = !record.state_changes;
   request.reply = record.reply;
-  if (request.reply) request.reply->append(kIdleReadyForQuery);
   ASSIGN_OR_RETURN(request.state_changes, wal::parse_state_changes(record.state_changes.value_or("")));
+  request.is_unfinished = std::erase_if(request.state_changes, [](const auto& change) {
+                            return change.first == kUnfinishedRequestKey;
+                          }) > 0;
+  const bool is_chained = std::ranges::any_of(
+      request.state_changes, [](const auto& change) { return change.first == kTransactionModeKey; });
+  const char status = is_chained ? transaction_status::kInTransaction : transaction_status::kIdle;
+  if (request.reply && !request.is_unfinished)
+    request.reply->append(encode_message(backend::kReadyForQuery, {&status, 1}));
   return OkStatus();
 }
 

@@ -29,9 +29,11 @@ struct RequestOutcome {
   bool has_lost_state = false;
   /// The StateUpdates that precede the ReadyForQuery of `reply`. An absent value erases the key.
   std::vector<std::pair<std::string, std::optional<std::string>>> state_changes;
-  /// The request's whole reply, from its first byte through ReadyForQuery. Absent if the request had work
-  /// left after its last surviving commit, or if the reply was too long to be logged.
+  /// The request's reply, from its first byte through ReadyForQuery. Absent if a message had work left after
+  /// the last surviving commit, or if the reply was too long to be logged.
   std::optional<std::string> reply;
+  /// `reply` instead ends with the Execute message that has committed. The later messages had no effect.
+  bool is_unfinished = false;
 
   bool operator==(const RequestOutcome&) const = default;
 };

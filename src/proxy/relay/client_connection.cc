@@ -77,8 +77,8 @@ void ClientConnection::write_output() {
   if (session_.is_established() && !std::exchange(is_cancel_key_registered_, true))
     registry_.set_location(session_.get_cancel_key(), {loop_, id_});
   if (const std::string_view output = session_.get_client_output(); !output.empty()) {
-    // The start of a logged reply is no progress: its end still waits for a compute.
-    if (session_.is_established() && !session_.has_withheld_output()) {
+    // The start of a logged reply is no progress while the rest of its request waits for a compute.
+    if (session_.is_established() && !session_.is_resuming_request()) {
       stall_time_ = healthy_time_ = {};
       wait_start_time_.reset();
       stall_cause_.clear();

@@ -76,7 +76,7 @@ void ClientSession::handle_cancel_request() {
 
 void ClientSession::consume_client_output(size_t size_bytes) {
   client_output_start_ += size_bytes;
-  if (client_output_start_ * 2 >= client_output_.size() && !has_withheld_output())
+  if (client_output_start_ * 2 >= client_output_.size())
     client_output_.erase(0, std::exchange(client_output_start_, 0));
   if (client_output_.empty() && !has_outstanding_request()) {
     for (std::string* buffer : {&client_output_, &held_bytes_}) {
@@ -157,8 +157,8 @@ bool ClientSession::is_drained() const {
   const RequestQueue::Request* request = requests_.find_current_request();
   const bool is_held_back =
       request != nullptr && !request->was_sent && drain_offset_ && request->start_offset >= *drain_offset_;
-  return is_idle() || (is_held_back && is_established_ && !view_.is_in_transaction() &&
-                       !has_withheld_output() && !has_held_replies() && !is_discarding_request_);
+  return is_idle() || (is_held_back && is_established_ && !view_.is_in_transaction() && !has_held_replies() &&
+                       !is_discarding_request_);
 }
 
 uint64_t ClientSession::get_drain_limit_offset() const {
@@ -203,7 +203,6 @@ void ClientSession::handle_credit(size_t size_bytes) {
 void ClientSession::close() {
   if (phase_ == Phase::kAttached && !is_closed_by_compute_) output_.send_close();
   phase_ = Phase::kClosed;
-  withheld_output_offset_ = std::string::npos;
   held_chunks_.clear();
 }
 

@@ -100,7 +100,7 @@ class ClientSession {
   /// Whether the session can end without interrupting a request or a transaction.
   [[nodiscard]] bool is_drained() const;
   [[nodiscard]] std::string_view get_client_output() const {
-    return std::string_view(client_output_).substr(0, withheld_output_offset_).substr(client_output_start_);
+    return std::string_view(client_output_).substr(client_output_start_);
   }
   /// Returns the size of the fatal error that ends the output, or 0.
   [[nodiscard]] size_t get_fatal_error_bytes() const { return fatal_error_bytes_; }
@@ -162,10 +162,10 @@ class ClientSession {
   }
   [[nodiscard]] bool has_held_replies() const { return !held_chunks_.empty(); }
   [[nodiscard]] bool has_outstanding_request() const {
-    return !is_established_ || requests_.get_unanswered_count() > 0 || has_withheld_output();
+    return !is_established_ || requests_.get_unanswered_count() > 0;
   }
-  /// Whether the end of a logged reply waits for the next compute.
-  [[nodiscard]] bool has_withheld_output() const { return withheld_output_offset_ != std::string::npos; }
+  /// Whether the messages behind a logged commit wait for the next compute.
+  [[nodiscard]] bool is_resuming_request() const { return is_resuming_request_; }
   /// Whether the outstanding request has failed, and waits only for the client to complete it.
   [[nodiscard]] bool is_discarding_request() const { return is_discarding_request_; }
   /// Whether the session is outside a transaction, and nothing is in flight.
@@ -235,7 +235,9 @@ class ClientSession {
   void recover(const TermOutcome& outcome, bool is_handover);
   void skip_setup_replies();
   bool release_surviving_reply(const TermOutcome& outcome);
+  /// Returns whether the request is then answered.
   bool forward_logged_reply(const RequestOutcome& record);
+  void resume_after_commit();
   void detach();
   void continue_without_effects();
   void abandon_repetition();
@@ -256,11 +258,6 @@ class ClientSession {
   Portability portability_ = Portability::kPortable;
   std::string client_output_;
   size_t client_output_start_ = 0;
-  /// A logged reply lacks its ParameterStatus messages. The output from its ReadyForQuery on waits until the
-  /// next compute has reported the parameters, which are inserted here.
-  size_t withheld_output_offset_ = std::string::npos;
-  /// Describes the reply that ends at withheld_output_offset_.
-  bool may_withheld_reply_change_parameters_ = false;
   size_t fatal_error_bytes_ = 0;
   absl::btree_map<std::string, std::string> reported_parameters_;
   /// The number of the oldest request whose reply is not yet released.
@@ -286,6 +283,7 @@ class ClientSession {
   bool has_reported_loss_ = false;
   /// The current request has failed, and the rest of it is still to arrive.
   bool is_discarding_request_ = false;
+  bool is_resuming_request_ = false;
   std::optional<std::string> refusal_;
 
   // The current attachment.

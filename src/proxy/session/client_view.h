@@ -67,6 +67,8 @@ class ClientView {
   }
   /// Treats the rest of the current request as a new one, inside a transaction.
   void restart_request_in_transaction();
+  /// The same outside a transaction.
+  void restart_request_after_commit() { *this = {}; }
 
   /// These two describe the last ReadyForQuery.
   [[nodiscard]] bool is_in_transaction() const { return transaction_status_ != transaction_status::kIdle; }

@@ -10,7 +10,6 @@
 namespace baton::proxy {
 namespace {
 
-constexpr size_t kReadyForQueryBytes = kMessageHeaderBytes + 1;
 constexpr std::string_view kLostStateCause =
     "the compute was replaced, and this session had state that cannot move to its successor, such as a "
     "temporary table, an advisory lock, a held cursor or LISTEN";
@@ -31,10 +30,6 @@ bool has_unreported_state(const ClientView::PartialReply& reply, const RequestQu
 auto list_records(const TermOutcome& outcome, RequestId first) {
   return std::ranges::subrange(outcome.requests.lower_bound(first),
                                outcome.requests.lower_bound({first.session_key, kTerminationRequestNumber}));
-}
-
-bool has_settings_change(const RequestOutcome& record) {
-  return std::ranges::count(record.state_changes, kSettingsKey, &StateChange::first) > 0;
 }
 
 }  // namespace
@@ -82,11 +77,6 @@ void ClientSession::recover(const TermOutcome& outcome, bool is_handover) {
   skip_setup_replies();
   while (phase_ != Phase::kClosed && is_established_ && requests_.has_sent_request()) {
     if (release_surviving_reply(outcome)) continue;
-    // The next compute reports only the final parameters, which can belong to only one reply.
-    if (has_withheld_output() && may_withheld_reply_change_parameters_ &&
-        std::ranges::any_of(list_records(outcome, {session_key_, request_number_}) | std::views::values,
-                            has_settings_change))
-      break;
     const auto record = outcome.requests.find({session_key_, request_number_});
     if (record == outcome.requests.end() || !forward_logged_reply(record->second)) break;
   }
@@ -151,7 +141,7 @@ bool ClientSession::release_surviving_reply(const TermOutcome& outcome) {
 
 bool ClientSession::forward_logged_reply(const RequestOutcome& record) {
   const RequestQueue::Request request = *requests_.find_current_request();
-  if (!record.has_commit || !record.reply || request.terminator == 0) return false;
+  if (!record.has_commit || !record.reply || (request.terminator == 0 && !record.is_unfinished)) return false;
   const std::string_view reply = *record.reply;
   if (partial_reply_bytes_ > reply.size() ||
       compute_crc32c(reply.substr(0, partial_reply_bytes_)) != partial_reply_checksum_) {
@@ -159,17 +149,28 @@ bool ClientSession::forward_logged_reply(const RequestOutcome& record) {
   }
   // Later chunks depend on at least as much as the unusable ones of this request.
   while (has_held_replies()) discard_first_chunk();
-  // The end of a transaction block also reverts SET LOCAL.
-  const bool may_change_parameters = view_.is_in_transaction() || has_settings_change(record);
   forward_messages(reply.substr(partial_reply_bytes_));
-  if (phase_ != Phase::kClosed && (!has_withheld_output() || may_change_parameters)) {
-    withheld_output_offset_ = client_output_.size() - kReadyForQueryBytes;
-    may_withheld_reply_change_parameters_ = may_change_parameters;
-  }
   for (const StateChange& change : record.state_changes) state_.add_change(change);
   if (record.has_lost_state) portability_ = Portability::kNotPortable;
-  finish_request(request.end_offset);
-  return true;
+  record.is_unfinished ? resume_after_commit() : finish_request(request.end_offset);
+  return !record.is_unfinished;
+}
+
+/// The messages behind a commit form a request of their own. If they cannot, the request keeps its number,
+/// and so its record.
+void ClientSession::resume_after_commit() {
+  requests_.remove_answered_requests();
+  const ClientView::PartialReply& reply = view_.get_partial_reply();
+  if (phase_ == Phase::kClosed || reply.copy_in_count > 0 ||
+      !requests_.skip_first_messages(reply.completion_count)) {
+    return;
+  }
+  requests_.rewind();
+  view_.restart_request_after_commit();
+  state_.apply_pending_changes();
+  ++request_number_;
+  interruption_counts_ = {};
+  is_resuming_request_ = has_outstanding_request();
 }
 
 void ClientSession::detach() {
@@ -249,8 +250,6 @@ void ClientSession::fail_current_request() {
   has_unreported_rollback_ = !reply.has_error;
   is_discarding_request_ = true;
   discard_failed_request();
-  // No compute is attached until the client, which may wait for this output, has completed the request.
-  if (is_discarding_request_) withheld_output_offset_ = std::string::npos;
 }
 
 std::optional<std::string_view> ClientSession::find_failure_hazard() const {

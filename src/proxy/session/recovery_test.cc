@@ -16,6 +16,10 @@ RequestOutcome make_commit(const std::string& reply) {
   return {.has_commit = true, .reply = encode_words(reply)};
 }
 
+RequestOutcome make_unfinished_commit(const std::string& reply) {
+  return {.has_commit = true, .reply = encode_words(reply), .is_unfinished = true};
+}
+
 class RecoveryTest : public SessionFixture {
  protected:
   void show_result_in_transaction() {
@@ -81,29 +85,65 @@ TEST_F(RecoveryTest, LostReplyOfSurvivingCommitComesFromTheLog) {
   EXPECT_EQ(opened_state_["currval"], "5");
 }
 
-TEST_F(RecoveryTest, LoggedReplyEndsAfterTheParametersOfTheSuccessor) {
+TEST_F(RecoveryTest, LoggedReplyNeedsNoSuccessor) {
   send_request("Q:write");
-  crash_compute({{0, make_commit("C Z:I")}});
-  EXPECT_EQ(read_client(), "C");
-  ASSERT_TRUE(session_.needs_compute());
-  attach();
-  session_.handle_reply({.bytes = encode_message('S', "client_encoding\0LATIN1\0"s)});
-  send_open_reply();
-  EXPECT_EQ(read_client(), "S:client_encoding Z:I");
+  const std::string report = encode_message('S', "client_encoding\0LATIN1\0"s);
+  crash_compute({{0, {.has_commit = true, .reply = encode_words("C") + report + encode_words("Z:I")}}});
+  EXPECT_EQ(read_client(), "C S:client_encoding Z:I");
+  EXPECT_FALSE(session_.needs_compute());
 }
 
-TEST_F(RecoveryTest, LoggedReplyIsCompletedWithoutSuccessor) {
-  send_request("Q:write");
-  crash_compute({{0, make_commit("C Z:I")}});
-  session_.refuse_service("cause");
-  EXPECT_EQ(read_client(), "C Z:I F:57P03");
+TEST_F(RecoveryTest, TransactionThatALoggedCommitChainedIsLost) {
+  show_result_in_transaction();
+  send_request("Q:chain Q:update");
+  crash_compute({{2, make_commit("C:COMMIT Z:T")}});
+  EXPECT_EQ(read_client(), "C:COMMIT Z:T");
+  EXPECT_EQ(move_session(), kFailTransaction);
+  answer_fail_transaction_query();
+  EXPECT_EQ(deliver_reply("E:25P02 Z:E"), "E:40001 Z:E");
+}
+
+TEST_F(RecoveryTest, OnlyTheMessagesBehindALoggedCommitAreRepeated) {
+  show_result_in_transaction();
+  send_request("P B E C B E S Q:read");
+  RequestOutcome record = make_unfinished_commit("1 2 C:COMMIT");
+  record.state_changes = {{"currval", "5"}};
+  crash_compute({{2, record}});
+  EXPECT_EQ(read_client(), "1 2 C:COMMIT");
+  for (int attempt = 0; attempt < 2; ++attempt) {
+    if (attempt > 0) crash_compute();
+    EXPECT_EQ(move_session(), "C B E S Q:read");
+    EXPECT_EQ(opened_state_["currval"], "5");
+  }
+  EXPECT_EQ(deliver_reply("3 2 C:INSERT Z:I"), "3 2 C:INSERT Z:I");
+}
+
+TEST_F(RecoveryTest, PipelineThatIsIdleAfterItsCommitContinues) {
+  show_result_in_transaction();
+  run_request("B E H", "2 C:COMMIT");
+  crash_compute({{2, make_unfinished_commit("2 C:COMMIT")}});
+  EXPECT_EQ(read_client(), "");
+  send_request("S");
+  EXPECT_EQ(move_session(), "S");
+  EXPECT_EQ(deliver_reply("Z:I"), "Z:I");
+}
+
+TEST_F(RecoveryTest, MessagesBehindALoggedCommitAreNotRepeatedAfterALaterCommit) {
+  send_request("B E B E S Q:write");
+  crash_compute({{0, make_unfinished_commit("2 C:COMMIT")}, {1, make_commit("C Z:I")}});
+  EXPECT_EQ(read_client(), "2 C:COMMIT F:08007");
+}
+
+TEST_F(RecoveryTest, MessagesBehindALoggedCommitAreNotRepeatedAfterTheirResults) {
+  run_request("B E B E H", "2 C:COMMIT 2 D");
+  crash_compute({{0, make_unfinished_commit("2 C:COMMIT")}});
+  EXPECT_EQ(read_client(), "F:08007");
 }
 
 TEST_F(RecoveryTest, LoggedReplyOmitsWhatTheClientHas) {
   run_request("P H", "1");
   send_request("B E S");
   crash_compute({{0, make_commit("1 2 C Z:I")}});
-  move_session();
   EXPECT_EQ(read_client(), "2 C Z:I");
 }
 
@@ -147,7 +187,6 @@ TEST_F(RecoveryTest, CrashWarningIsWithheldAndTheLogDecides) {
   confirm_tickets();
   EXPECT_TRUE(session_.expects_swap());
   crash_compute({{0, make_commit("2 C Z:I")}});
-  move_session();
   EXPECT_EQ(read_client(), "2 C Z:I");
 }
 
@@ -182,7 +221,6 @@ TEST_F(RecoveryTest, SecondCrashFindsCommitOfTheRepetition) {
   crash_compute();
   attach();
   crash_compute({{0, make_commit("C Z:I")}});
-  move_session();
   EXPECT_EQ(read_client(), "C Z:I");
   EXPECT_TRUE(session_.is_idle());
 }
@@ -331,7 +369,6 @@ TEST_F(RecoveryTest, SurvivingCommitOfTransactionSucceeds) {
   show_result_in_transaction();
   send_request("Q:commit");
   crash_compute({{2, make_commit("C:COMMIT Z:I")}});
-  move_session();
   EXPECT_EQ(read_client(), "C:COMMIT Z:I");
   EXPECT_TRUE(session_.is_idle());
 }
@@ -343,7 +380,6 @@ TEST_F(RecoveryTest, WriteAfterRollbackOfLostTransactionIsResolvedAfterSecondCra
   move_session();
   answer_fail_transaction_query();
   crash_compute({{1, make_commit("C:ROLLBACK C:INSERT Z:I")}});
-  move_session();
   EXPECT_EQ(read_client(), "C:ROLLBACK C:INSERT Z:I");
 }
 

@@ -242,12 +242,10 @@ void ClientSession::forward_parameter_status(std::string_view message) {
   std::string& reported_value = reported_parameters_[std::string(consume_string(value).value_or(""))];
   if (reported_value == value) return;
   reported_value = value;
-  client_output_.insert(std::min(withheld_output_offset_, client_output_.size()), message);
-  if (has_withheld_output()) withheld_output_offset_ += message.size();
+  client_output_.append(message);
 }
 
 void ClientSession::forward_setup_message(std::string_view message) {
-  if (message[0] == backend::kReadyForQuery) withheld_output_offset_ = std::string::npos;
   if (is_established_ || message[0] == backend::kAuthentication) return;
   if (message[0] == backend::kBackendKeyData) {
     if (message.size() >= kMessageHeaderBytes + sizeof(process_id_))
@@ -324,6 +322,7 @@ void ClientSession::finish_setup_step() {
   setup_step_ =
       is_open_step && has_failed_transaction_request_ ? SetupStep::kFailTransaction : SetupStep::kDone;
   is_established_ = true;
+  is_resuming_request_ = false;
   state_.apply_pending_changes();
 }
 

@@ -4,7 +4,7 @@ import pytest
 
 from support.lost_replies import lose_replies
 from support.namespaces import needs_namespaces, run_in_namespaces
-from support.protocol_client import FLUSH, SYNC, encode_statement
+from support.protocol_client import FLUSH, SYNC, encode_close, encode_parse, encode_query, encode_statement
 
 pytestmark = needs_namespaces
 
@@ -22,7 +22,7 @@ def cluster():
     [
         ("first", ["LATIN1", None, None], "DSZDZDZ"),
         ("last", [None, None, "LATIN1"], "DZDZDSZ"),
-        ("both", ["LATIN1", None, "LATIN2"], "DZE"),
+        ("both", ["LATIN1", None, "LATIN2"], "DSZDZDSZ"),
     ],
 )
 def test_parameter_status_belongs_to_the_request_that_changes_it(cluster, name, encodings, expected_types):
@@ -36,10 +36,47 @@ def test_parameter_status_belongs_to_the_request_that_changes_it(cluster, name, 
             messages += [message] * (message[0] in "DESZ")
 
     assert "".join(message[0] for message in messages) == expected_types
-    assert all(message[2] == "08007" for message in messages if message[0] == "E")
 
 
 def test_commit_with_a_flush_before_its_sync_gets_its_result(cluster):
     request = encode_statement("COMMIT") + FLUSH + SYNC
     with lose_replies(cluster, "flush", "BEGIN; INSERT INTO item VALUES (1)", request, 1) as client:
         assert client.execute(b"")[-2:] == [("C", b"COMMIT\0"), ("Z", b"I")]
+
+
+def test_logged_reply_has_the_values_that_outlast_its_transaction(cluster):
+    start = "BEGIN; SET TimeZone = 'asia/tokyo'; SET LOCAL TimeZone = 'Europe/Rome'; SET LOCAL DateStyle = German"
+    # The advisory lock ends the session before any successor could report its parameters.
+    request = encode_query("INSERT INTO item VALUES (1); SELECT pg_advisory_lock(1); COMMIT")
+    with lose_replies(cluster, "local", start, request, 1) as client:
+        assert client.execute(b"")[-3:] == [
+            ("Z", b"I"),
+            ("S", b"DateStyle\0ISO, MDY\0"),
+            ("S", b"TimeZone\0Asia/Tokyo\0"),
+        ]
+        assert client.read_message()[:3] == ("E", "FATAL", "57P01")
+
+
+def test_commit_and_chain_gets_its_result_and_keeps_the_mode(cluster):
+    request = encode_query("BEGIN ISOLATION LEVEL SERIALIZABLE; INSERT INTO item VALUES (1); COMMIT AND CHAIN")
+    with lose_replies(cluster, "chain", "SELECT", request, 1) as client:
+        assert client.execute(b"")[-2:] == [("C", b"COMMIT\0"), ("Z", b"T")]
+        assert client.execute("INSERT INTO item VALUES (2)")[0][:3] == ("E", "ERROR", "40001")
+        client.query("ROLLBACK AND CHAIN")
+        assert client.query("SHOW transaction_isolation") == [("serializable",)]
+        assert client.query("TABLE item") == [("1",)]
+
+
+def test_messages_behind_a_commit_run_once_on_the_successor(cluster):
+    start = encode_parse("closed", "SELECT 1") + encode_statement("BEGIN") + INSERTION
+    request = (
+        encode_statement("COMMIT")
+        + encode_close("closed")
+        + encode_statement("INSERT INTO item SELECT 2 FROM pg_sleep((baton.get_term() = 1)::int * 600)")
+        + SYNC
+    )
+    with lose_replies(cluster, "resumed", start, request, 1) as client:
+        reply = client.execute(b"")
+        assert "".join(message[0] for message in reply) == "12nC312nCZ"
+        assert client.query("SELECT id FROM item ORDER BY id") == [("1",), ("2",)]
+        assert client.query("SELECT name FROM pg_prepared_statements") == []
