@@ -127,10 +127,11 @@ class PeerSystem:
 
     def start_server(self, name: str, port: int) -> None:
         self.preallocate_wal(self.directory / name / "pg_wal")
-        page_count = int(self.run_tool("postgres", "-D", name, "-C", "shared_memory_size_in_huge_pages"))
-        previous_page_count = HUGE_PAGE_COUNT_PATH.read_text()
-        self.deployment.cleanup.callback(HUGE_PAGE_COUNT_PATH.write_text, previous_page_count)
-        HUGE_PAGE_COUNT_PATH.write_text(str(int(previous_page_count) + page_count))
+        if self.settings["huge_pages"] != "off":
+            page_count = int(self.run_tool("postgres", "-D", name, "-C", "shared_memory_size_in_huge_pages"))
+            previous_page_count = HUGE_PAGE_COUNT_PATH.read_text()
+            self.deployment.cleanup.callback(HUGE_PAGE_COUNT_PATH.write_text, previous_page_count)
+            HUGE_PAGE_COUNT_PATH.write_text(str(int(previous_page_count) + page_count))
         self.deployment.cleanup.callback(shutil.copy, self.directory / f"{name}.log", self.deployment.options.output)
         self.run_tool("pg_ctl", "-s", "-D", name, "-l", f"{name}.log", "-o", f"-p {port}", "-w", "start")
         self.deployment.cleanup.callback(self.run_tool, "pg_ctl", "-s", "-D", name, "-m", "immediate", "stop")
