@@ -12,8 +12,10 @@ A primary with unlogged relations never resumes from a stop that it has confirme
 
 **Cost.** Beside an unreachable agent, `tenant swap` takes 7 s per candidate, and needs `--force` if none reaches that agent.
 
-**The first unlogged table** could still be created between the page server's answer and the election. Each append now names the position of the latest such creation, and the election names the position that
-was checked. A keeper admits whichever comes first (`keeper/serving/unlogged_guard.h`); a granted pre-vote delays the creation by up to 3 s, which avoids the partly refused election.
+**The first unlogged table** could still be created between the page server's answer and the election. The successor now asks the writer, through the keepers, to waive its clean stop. The proposer agrees
+unless it has committed a creation after the checked position, and from then on ends the term instead of sending one. Without its answer, the swap asks again and finally fails.
+A first design let each keeper order the creation and the vote, with a reservation of 3 s from the pre-vote. It failed when a keeper restarted or a vote was late, and no variant with an expiry is safe: one late vote ends the writer's term.
+The waiver has one owner and no clock. Its cost: if the successor fails after a waiver, that term's first unlogged table causes a swap.
 That check exposed a wider window: the page server was asked at the position of the keepers' last notification, so one that lagged could miss a table of any age. The position is now read from a quorum.
 Requiring a confirmed stop from every tenant was rejected: no primary could then leave a machine whose agent hangs.
 

@@ -28,6 +28,8 @@ struct Context {
   consensus::SwapPolicyOptions policy_options;
   /// How long a probe may stay unanswered although the compute has CPU time, keepers and a page server.
   Duration hang_timeout;
+  /// How long the clean stop of a primary with unlogged relations waits for a quorum of keepers.
+  Duration stop_keeper_timeout;
   /// A primary that writes this much WAL per second keeps a spare compute; 0 keeps none.
   uint64_t spare_wal_bytes_per_second = 0;
   /// As in Options.

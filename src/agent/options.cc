@@ -34,6 +34,7 @@ Options read_options(Settings& settings) {
   options.max_concurrent_start_count = settings.get_integer(
       "max_concurrent_starts", std::max(4U, std::thread::hardware_concurrency()), 1, 65535);
   options.hang_timeout = read_timeout(settings, "hang_timeout", 5s);
+  options.stop_keeper_timeout = read_timeout(settings, "stop_keeper_timeout", 5min);
   options.spare_wal_bytes_per_second = settings.get_size("spare_wal_rate", 4 * kMiB);
   options.prewarm_worker_count = static_cast<int>(settings.get_integer(
       "prewarm_workers", std::clamp(std::thread::hardware_concurrency() / 2, 1U, 8U), 0, 64));

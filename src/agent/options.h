@@ -20,6 +20,7 @@ struct Options {
   size_t max_compute_count = 0;
   size_t max_concurrent_start_count = 0;
   Duration hang_timeout;
+  Duration stop_keeper_timeout;
   uint64_t spare_wal_bytes_per_second = 0;
   int prewarm_worker_count = 0;
   consensus::SwapPolicyOptions policy;

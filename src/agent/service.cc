@@ -118,6 +118,7 @@ Status AgentService::start(node::Node& node) {
       .computes_directory = computes_directory,
       .policy_options = options_.policy,
       .hang_timeout = options_.hang_timeout,
+      .stop_keeper_timeout = options_.stop_keeper_timeout,
       .spare_wal_bytes_per_second = options_.spare_wal_bytes_per_second,
       .private_memory_limit_bytes = options_.private_memory_limit_bytes,
       .min_free_disk_bytes = options_.min_free_disk_bytes,

@@ -26,7 +26,6 @@ Election::Election(ElectionParameters parameters)
   request_.set_nonce(parameters.nonce);
   select_term_above(std::max(parameters.known_term, parameters.replaces_term));
   request_.set_replaces_term(parameters.replaces_term.value);
-  request_.set_no_unlogged_relations_lsn(parameters.no_unlogged_relations_lsn.value);
   start_round();
 }
 

@@ -25,8 +25,6 @@ struct ElectionParameters {
   Term known_term;
   /// A live holder of a term up to this one may be deposed.
   Term replaces_term;
-  /// As in proto::VoteRequest.
-  Lsn no_unlogged_relations_lsn;
   /// A history longer than twice this count is compacted to it. Every resume of a tenant adds a term.
   int retained_term_count = 32;
 };

@@ -82,7 +82,7 @@ class Proposer {
   /// While false, a new commit position waits for the next append or regular heartbeat. Initially true.
   void set_commit_awaited(bool is_awaited) { is_commit_awaited_ = is_awaited; }
   void set_has_bulk_writer(bool has_bulk_writer) { append_.set_has_bulk_writer(has_bulk_writer); }
-  void set_unlogged_creation_lsn(Lsn lsn) { append_.set_unlogged_creation_lsn(lsn.value); }
+  void waive_clean_stop() { append_.set_has_waived_clean_stop(true); }
 
   /// Returns the request to send to the keeper now, or null.
   [[nodiscard]] const proto::AttachRequest* take_attach_request(size_t index, TimePoint now);

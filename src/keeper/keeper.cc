@@ -260,11 +260,9 @@ void Keeper::handle_vote(const proto::VoteRequest& request, ReplyHandler<proto::
   Log* log = request.is_pre_vote()
                  ? store_.find_log(timeline)
                  : membership_.apply_configuration(timeline, request.configuration(), Lsn());
-  const bool is_holder_live = log != nullptr && !log->is_writer_silent && !log->acceptor.is_idle();
-  const bool is_granted =
-      log != nullptr && log->is_active() && store_.get_journal().has_space_for_terms() &&
-      log->acceptor.can_grant_vote(request, options_.keeper_id, is_holder_live) &&
-      (!is_holder_live || log->unlogged_guard.admit_vote(request, environment_.get_time()));
+  const bool is_granted = log != nullptr && log->is_active() && store_.get_journal().has_space_for_terms() &&
+                          log->acceptor.can_grant_vote(request, options_.keeper_id,
+                                                       !log->is_writer_silent && !log->acceptor.is_idle());
   const auto send_reply = [this, request, is_granted, handler = std::move(handler)] {
     proto::VoteReply reply;
     *reply.mutable_state() = streams_.make_state(TimelineId(request.timeline()), true);
@@ -277,6 +275,18 @@ void Keeper::handle_vote(const proto::VoteRequest& request, ReplyHandler<proto::
   store_.save_metadata(*log);
   // Appends that were accepted before the vote become durable with it, so the reported flush_lsn is final.
   store_.get_journal().run_when_durable(send_reply);
+}
+
+void Keeper::handle_waive_clean_stop(const proto::WaiveCleanStopRequest& request,
+                                     ReplyHandler<proto::CleanStopWaiver> handler) {
+  const StatusOr<Log*> log = get_hosted_log(request.timeline());
+  if (!log.ok()) return handler(log.status());
+  const Term term(request.term());
+  if (term == (*log)->acceptor.get_term())
+    streams_.relay_waiver_request(**log, Lsn(request.no_unlogged_relations_lsn()));
+  proto::CleanStopWaiver waiver;
+  waiver.set_is_granted(term != Term() && term == (*log)->clean_stop_waiver_term);
+  handler(waiver);
 }
 
 void Keeper::handle_attach(ConnectionId connection, bool is_cluster_node, const proto::AttachRequest& request,
@@ -326,7 +336,7 @@ void Keeper::handle_append(ConnectionId connection, const proto::Append& append,
   }
   silence_detector_.record_message(*log, environment_.get_time());
   congestion_.record_append(append, environment_.get_time());
-  if (!log->unlogged_guard.admit_append(append, environment_.get_time())) wal = {};
+  if (append.has_waived_clean_stop()) log->clean_stop_waiver_term = Term(append.term());
   if (wal.empty()) return apply_append(connection, *log, append, wal);
   dropped_append_count_ += scheduler_.submit(connection, *log, append, wal) ? 0 : 1;
 }

@@ -62,6 +62,8 @@ class Keeper {
   void handle_vote(const proto::VoteRequest& request, ReplyHandler<proto::VoteReply> handler);
   /// `is_cluster_node` is false for a compute, whose configuration is not adopted: it would make the
   /// keeper present the cluster's credential to addresses that a tenant chose.
+  void handle_waive_clean_stop(const proto::WaiveCleanStopRequest& request,
+                               ReplyHandler<proto::CleanStopWaiver> handler);
   void handle_attach(ConnectionId connection, bool is_cluster_node, const proto::AttachRequest& request,
                      ReplyHandler<proto::LogState> handler);
   void handle_append(ConnectionId connection, const proto::Append& append, std::string_view wal);

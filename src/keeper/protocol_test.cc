@@ -59,36 +59,6 @@ TEST_F(ProtocolTest, GrantsTermToOneNonceAcrossPowerLoss) {
   EXPECT_TRUE(is_granted(make_vote(1, 11)));
 }
 
-TEST_F(ProtocolTest, AdmitsEitherUnloggedCreationOrElectionThatAssumesNone) {
-  const ConnectionId connection = connect();
-  ASSERT_TRUE(attach(0, connection, make_attach({{1, 0}})).ok());
-  const auto try_append_creation = [&] {
-    proto::Append append;
-    append.set_timeline(kTimeline.value);
-    append.set_term(1);
-    append.set_generation(1);
-    append.set_start_lsn(kStartLsn.value);
-    append.set_unlogged_creation_lsn(kStartLsn.value + 50);
-    hosts[0].deliver([=](Keeper& keeper) {
-      keeper.handle_append(connection, append, make_wal(Term(1), {kStartLsn, kStartLsn + 100}));
-    });
-    cluster.run_for(20ms);
-    return Lsn(get_state(0).flush_lsn()) > kStartLsn;
-  };
-  proto::VoteRequest request = make_vote(2, 22);
-  request.set_no_unlogged_relations_lsn(kStartLsn.value);
-  request.set_is_pre_vote(true);
-
-  EXPECT_TRUE(is_granted(request));
-  EXPECT_FALSE(try_append_creation());
-  cluster.run_for(UnloggedGuard::kReservationDuration);
-  EXPECT_TRUE(try_append_creation());
-  EXPECT_FALSE(is_granted(request));
-  request.set_is_pre_vote(false);
-  EXPECT_FALSE(is_granted(request));
-  EXPECT_TRUE(is_granted(make_vote(2, 22)));
-}
-
 TEST_F(ProtocolTest, PreVoteChangesNothing) {
   proto::VoteRequest request = make_vote(5, 11);
   request.set_is_pre_vote(true);

@@ -157,6 +157,7 @@ class KeeperService : public node::Service {
     add_handler(&Keeper::handle_list_logs);
     add_handler(&Keeper::handle_upload_log);
     add_handler(&Keeper::handle_vote);
+    add_handler(&Keeper::handle_waive_clean_stop);
     add_handler<Access::kTimeline>(&Keeper::handle_read_wal);
     add_handler<Access::kTimeline>(&Keeper::handle_reader_progress);
     add_handler(&Keeper::handle_poll_peer);

@@ -106,14 +106,13 @@ def stop_without_successor(cluster, name):
     wait_until(lambda: request_stop(cluster, tenant), "the stop")
 
 
-def count_pre_votes(cluster, tenant, no_unlogged_relations_lsn):
-    """Returns how many keepers would let a successor depose the primary without a clean stop."""
-    timeline = f"timeline: {int(tenant['timeline'], 16)}"
-    state = call_node(cluster, tenant["keepers"][0], "GetLogStateRequest", timeline, "LogState")
-    configuration = re.search(r"^configuration \{.*?^\}", state, re.MULTILINE | re.DOTALL)[0]
+def request_waiver(cluster, tenant, no_unlogged_relations_lsn):
+    """Asks the primary through its keepers to waive its clean stop, and returns whether one reports a grant."""
     request = (
-        f"{timeline} {configuration} term: {tenant['term'] + 1} nonce: 1 is_pre_vote: true "
-        f"replaces_term: {tenant['term']} no_unlogged_relations_lsn: {no_unlogged_relations_lsn}"
+        f"timeline: {int(tenant['timeline'], 16)} term: {tenant['term']} "
+        f"no_unlogged_relations_lsn: {no_unlogged_relations_lsn}"
     )
-    replies = [call_node(cluster, keeper_id, "VoteRequest", request, "VoteReply") for keeper_id in tenant["keepers"]]
-    return sum("is_granted: true" in reply for reply in replies)
+    return any(
+        "true" in call_node(cluster, keeper_id, "WaiveCleanStopRequest", request, "CleanStopWaiver")
+        for keeper_id in tenant["keepers"]
+    )

@@ -14,8 +14,6 @@ constexpr uint64_t kMaxOptionalUnloggedBytes = 256 * kMiB;
 constexpr Duration kProcessExitTimeout = 5s;
 constexpr Duration kProcessCheckInterval = 250ms;
 constexpr Duration kKeeperCheckInterval = 1s;
-/// A machine that is cut off from the keepers must still be able to shut down.
-constexpr Duration kMaxKeeperWait = 5min;
 constexpr const char* kUninterruptibleProcessMessage =
     "a process has not ended, and replacing the primary now would empty its unlogged tables";
 
@@ -76,23 +74,25 @@ Task<> CleanStop::run_attempt(std::shared_ptr<CleanStop> self) {
   self->changed_.notify_all();
 }
 
-/// Keepers that refuse connections have been stopped, so they are not awaited.
 Task<> CleanStop::watch_keepers(std::shared_ptr<CleanStop> self, std::shared_ptr<Attempt> attempt) {
   const TimelineId timeline(self->compute_->get_info().timeline());
-  for (const TimePoint deadline = Clock::now() + kMaxKeeperWait; Clock::now() < deadline;) {
+  for (const TimePoint deadline = Clock::now() + self->context_.stop_keeper_timeout;
+       Clock::now() < deadline;) {
     co_await sleep_for(kReplyDelay);
     const consensus::QuorumView* view = self->context_.watcher.find_view(timeline);
     if (attempt->result || view == nullptr) co_return;
-    const TimePoint start_time = Clock::now();
     const auto states = co_await log_client::read_quorum_states(
         self->context_.node.client.get(), timeline, view->get_configuration(), kKeeperCheckInterval);
-    if (!states.ok() && Clock::now() - start_time >= kKeeperCheckInterval / 2)
-      attempt->keeper_timeout_time = Clock::now();
+    if (states.ok()) continue;
+    if (std::exchange(attempt->quorum_failure_time, Clock::now()) == TimePoint()) {
+      spdlog::warn("{}: the stop waits up to {} s for keepers to store the unlogged tables: {}",
+                   self->compute_->get_label(), self->context_.stop_keeper_timeout / 1s, states.status());
+    }
   }
 }
 
 bool CleanStop::is_waiting_for_keepers() const {
-  return Clock::now() < attempt_->keeper_timeout_time + context_.hang_timeout;
+  return Clock::now() < attempt_->quorum_failure_time + context_.hang_timeout;
 }
 
 Task<StatusOr<Lsn>> CleanStop::stop_compute(Mode mode) {
@@ -135,7 +135,8 @@ Task<Status> CleanStop::resume_compute() {
 }
 
 Status CleanStop::handle_stall(int interval_count) {
-  if (!attempt_->result && interval_count * SqlConnection::kStallInterval >= context_.hang_timeout) {
+  if (!attempt_->result && interval_count * SqlConnection::kStallInterval >= context_.hang_timeout &&
+      !is_waiting_for_keepers()) {
     attempt_->result = absl::UnavailableError("the clean stop makes no progress");
     changed_.notify_all();
   }

@@ -38,8 +38,8 @@ class CleanStop : public std::enable_shared_from_this<CleanStop> {
     TimePoint lease_expiry;
     std::optional<StatusOr<Lsn>> result;
     bool has_notified_successor = false;
-    /// When a request to a quorum of keepers last timed out.
-    TimePoint keeper_timeout_time;
+    /// When a request to a quorum of keepers last failed.
+    TimePoint quorum_failure_time;
   };
 
   static Task<> run_attempt(std::shared_ptr<CleanStop> self);

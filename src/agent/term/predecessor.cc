@@ -13,6 +13,7 @@ namespace {
 constexpr Duration kRequestTimeout = 2s;
 /// Counts from the first failure.
 constexpr Duration kRetryTimeout = 5s;
+constexpr Duration kWaiverTimeout = 500ms;
 constexpr Duration kRetryDelay = 100ms;
 
 /// Returns whether the keepers report no live writer in a term up to `term`.
@@ -45,10 +46,30 @@ Task<StatusOr<bool>> request_stop(Context* context, TimelineId timeline, Term re
   co_return progress.is_complete();
 }
 
+/// Returns whether the writer of `term` has granted a proto::WaiveCleanStopRequest. One keeper's report
+/// suffices.
+Task<bool> request_waiver(rpc::Client* client, TimelineId timeline, proto::Configuration configuration,
+                          Term term, Lsn no_unlogged_relations_lsn) {
+  proto::WaiveCleanStopRequest request;
+  request.set_timeline(timeline.value);
+  request.set_term(term.value);
+  request.set_no_unlogged_relations_lsn(no_unlogged_relations_lsn.value);
+  for (const TimePoint deadline = Clock::now() + kRequestTimeout; Clock::now() < deadline;) {
+    std::vector<Task<StatusOr<proto::CleanStopWaiver>>> calls;
+    for (const proto::NodeAddress& keeper : consensus::list_keepers(configuration))
+      calls.push_back(client->call<proto::CleanStopWaiver>(keeper.address(), request, kWaiverTimeout));
+    const auto waivers = co_await await_all(std::move(calls));
+    if (std::ranges::any_of(waivers, [](const auto& waiver) { return waiver.ok() && waiver->is_granted(); }))
+      co_return true;
+    co_await sleep_for(kRetryDelay);
+  }
+  co_return false;
+}
+
 }  // namespace
 
-Task<StatusOr<ElectionCondition>> stop_predecessor(Context* context, catalog::TenantPtr tenant,
-                                                   const consensus::SwapPolicy::Decision* decision) {
+Task<StatusOr<Term>> stop_predecessor(Context* context, catalog::TenantPtr tenant,
+                                      const consensus::SwapPolicy::Decision* decision) {
   const TimelineId timeline(tenant->timeline());
   const Term term = decision->replaces_term;
   const consensus::DrainOptions& drain = decision->drain;
@@ -66,7 +87,7 @@ Task<StatusOr<ElectionCondition>> stop_predecessor(Context* context, catalog::Te
     const consensus::QuorumView* view = context->watcher.find_view(timeline);
     if (view == nullptr) co_return error;
     if (drain.timeout <= consensus::kUrgentDrain.timeout) break;
-    if (has_term_ended(*view, term)) co_return ElectionCondition();
+    if (has_term_ended(*view, term)) co_return Term();
     if (drain.is_optional || absl::IsDataLoss(error)) co_return error;
 
     if (retry_deadline == TimePoint::max()) {
@@ -74,20 +95,23 @@ Task<StatusOr<ElectionCondition>> stop_predecessor(Context* context, catalog::Te
       retry_deadline = Clock::now() + kRetryTimeout;
     }
     // The positions in `view` are as old as the last change of the writer or the keepers.
+    const proto::Configuration configuration = view->get_configuration();
     CO_ASSIGN_OR_RETURN(const auto states,
                         co_await log_client::read_quorum_states(context->node.client.get(), timeline,
-                                                                view->get_configuration(), kRetryTimeout));
+                                                                configuration, kRetryTimeout));
     const Lsn commit_lsn(std::ranges::max(states, {}, &proto::LogState::commit_lsn).commit_lsn());
     const StatusOr<bool> has_relations =
         co_await find_stored_unlogged_relations(&context->node, tenant, commit_lsn, kRequestTimeout);
-    if (!has_relations.value_or(true)) co_return ElectionCondition{term, commit_lsn};
+    if (!has_relations.value_or(true) &&
+        co_await request_waiver(context->node.client.get(), timeline, configuration, term, commit_lsn))
+      break;
     if (Clock::now() >= retry_deadline) {
       co_return make_error(StatusCode::kUnavailable, "replacing the primary {} empty unlogged tables: {}",
-                           has_relations.ok() ? "would" : "could", error);
+                           has_relations.value_or(false) ? "would" : "could", error);
     }
     co_await sleep_for(kRetryDelay);
   }
-  co_return ElectionCondition{term, Lsn()};
+  co_return term;
 }
 
 StatusOr<bool> has_emptied_unlogged_relations(const Compute& compute) {

@@ -131,12 +131,11 @@ Task<Status> Primary::start_term() {
     // Waiting for the old primary's transactions must not delay other starts.
     start_permit_.reset();
   }
-  CO_ASSIGN_OR_RETURN(const ElectionCondition condition,
+  CO_ASSIGN_OR_RETURN(parameters_.decision.replaces_term,
                       co_await stop_predecessor(&context_, tenant_, &parameters_.decision));
-  parameters_.decision.replaces_term = condition.replaces_term;
   if (end_cause_) co_return *end_cause_;
   if (parameters_.decision.is_planned) record_step("clean_stop");
-  start_election(condition.no_unlogged_relations_lsn);
+  start_election();
   CO_RETURN_IF_ERROR(co_await driver_->wait_for_phase(Phase::kCommittingTail));
   spawn(context_.node.executor, watch_start_progress(shared_from_this()));
   compute_->prestart();
@@ -225,15 +224,14 @@ void Primary::adopt_compute(std::shared_ptr<Compute> compute) {
   });
 }
 
-void Primary::start_election(Lsn no_unlogged_relations_lsn) {
+void Primary::start_election() {
   const TimelineId timeline(tenant_->timeline());
   const consensus::QuorumView& view = *context_.watcher.find_view(timeline);
   consensus::TermSequence sequence({.timeline = timeline,
                                     .configuration = view.get_configuration(),
                                     .nonce = generate_random_id(),
                                     .known_term = consensus::get_highest_term(view),
-                                    .replaces_term = parameters_.decision.replaces_term,
-                                    .no_unlogged_relations_lsn = no_unlogged_relations_lsn},
+                                    .replaces_term = parameters_.decision.replaces_term},
                                    context_.node.get_id(), parameters_.decision.start_timeout, Clock::now());
   driver_ = std::make_shared<TermDriver>(context_.node, std::move(sequence),
                                          [weak_self = weak_from_this()](Phase previous_phase) {

@@ -90,7 +90,7 @@ class Primary : public std::enable_shared_from_this<Primary> {
   Task<Status> admit_compute();
   Status create_compute();
   void adopt_compute(std::shared_ptr<Compute> compute);
-  void start_election(Lsn no_unlogged_relations_lsn);
+  void start_election();
   Task<Status> start_compute();
   Task<Status> install_archive(std::string archive, Lsn start_lsn);
   Task<Status> provision_compute();

@@ -81,6 +81,7 @@ class ProposerWorker final : KeeperListener {
     if (frame.holds<proto::AppendAck>()) [[likely]] {
       RETURN_IF_ERROR(frame.parse(ack_));
       proposer_.handle_ack(index, ack_, now);
+      if (const Lsn lsn(ack_.no_unlogged_relations_lsn()); lsn != Lsn()) handle_waiver_request(lsn);
     } else if (frame.kind == rpc::FrameKind::kError) {
       proposer_.handle_attach_error(index, now);
     } else {
@@ -128,6 +129,22 @@ class ProposerWorker final : KeeperListener {
     terminate_compute();
   }
 
+  void exit_if_waiver_is_violated() const {
+    if (!waived_creation_lsn_ || get_unlogged_creation_lsn() == *waived_creation_lsn_) return;
+    ereport(LOG,
+            errmsg("terminating: term %s has waived its clean stop, so it cannot commit an unlogged relation",
+                   to_string(proposer_.get_term()).c_str()));
+    terminate_compute();
+  }
+
+  /// Answers a proto::WaiveCleanStopRequest.
+  void handle_waiver_request(Lsn no_unlogged_relations_lsn) {
+    const Lsn creation_lsn = get_unlogged_creation_lsn();
+    if (waived_creation_lsn_ || creation_lsn > no_unlogged_relations_lsn) return;
+    waived_creation_lsn_ = creation_lsn;
+    proposer_.waive_clean_stop();
+  }
+
   void publish_commits(TimePoint now) {
     const Lsn commit_lsn = proposer_.get_commit_lsn();
     if (commit_lsn == published_commit_lsn_) return;
@@ -149,6 +166,8 @@ class ProposerWorker final : KeeperListener {
   void copy_inserted_wal(TimePoint now) {
     const Lsn limit = get_copy_limit();
     if (limit <= ring_.get_end_lsn()) return;
+    // This follows the read of `limit`, so that it covers every commit record below it.
+    exit_if_waiver_is_violated();
     if (ring_.get_end_lsn() == start_lsn_) {
       const Lsn server_start_lsn(GetXLogWriteRecPtr());
       BATON_CHECK(server_start_lsn == start_lsn_, "the server starts at {}, but the spec has start_lsn={}",
@@ -163,8 +182,6 @@ class ProposerWorker final : KeeperListener {
       proposer_.extend_log(ring_.get_end_lsn());
     }
     proposer_.set_retained_lsn(ring_.get_start_lsn());
-    // Read after `limit`, so that it covers every commit record below it.
-    proposer_.set_unlogged_creation_lsn(get_unlogged_creation_lsn());
   }
 
   /// Announcing a commit position that no reader awaits would double a lightly loaded tenant's messages.
@@ -226,6 +243,8 @@ class ProposerWorker final : KeeperListener {
   bool has_replica_ = false;
   /// Its ingest window advances only as fast as the page servers learn of commits.
   bool has_bulk_writer_ = false;
+  /// The value of get_unlogged_creation_lsn when this term waived its clean stop.
+  std::optional<Lsn> waived_creation_lsn_;
   WalRing ring_;
   BatchPacer pacer_;
   consensus::Proposer proposer_;

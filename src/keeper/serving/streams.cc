@@ -26,6 +26,15 @@ bool can_acknowledge(const Log& log) {
          durable.configuration().generation() == log.acceptor.get_configuration().generation();
 }
 
+proto::AppendAck make_ack(const Log& log) {
+  proto::AppendAck ack;
+  ack.set_timeline(log.timeline.value);
+  ack.set_term(log.acceptor.get_term().value);
+  ack.set_generation(log.acceptor.get_configuration().generation());
+  ack.set_flush_lsn(log.flush_lsn.value);
+  return ack;
+}
+
 }  // namespace
 
 proto::LogState Streams::make_state(TimelineId timeline, bool has_history) const {
@@ -143,6 +152,17 @@ void Streams::send_ack_with_pressure(ConnectionId connection, Log& log, bool has
   if (can_acknowledge(log)) send_ack(connection, log, has_gap, true);
 }
 
+void Streams::relay_waiver_request(Log& log, Lsn no_unlogged_relations_lsn) {
+  const auto subscription = subscriptions_.find(log.timeline);
+  if (subscription == subscriptions_.end() || !can_acknowledge(log)) return;
+  proto::AppendAck ack = make_ack(log);
+  ack.set_no_unlogged_relations_lsn(no_unlogged_relations_lsn.value);
+  for (const Subscriber& subscriber : subscription->second.subscribers) {
+    if (subscriber.writer_term == log.acceptor.get_term() && subscriber.writer_term != Term())
+      environment_.send_notification(subscriber.connection, ack);
+  }
+}
+
 void Streams::report_ingest_progress(Log& log) {
   const auto subscription = subscriptions_.find(log.timeline);
   if (subscription == subscriptions_.end()) return;
@@ -196,11 +216,7 @@ void Streams::notify_subscribers(TimelineId timeline, Subscription& subscription
 }
 
 void Streams::send_ack(ConnectionId connection, Log& log, bool has_gap, bool has_pressure) {
-  proto::AppendAck ack;
-  ack.set_timeline(log.timeline.value);
-  ack.set_term(log.acceptor.get_term().value);
-  ack.set_generation(log.acceptor.get_configuration().generation());
-  ack.set_flush_lsn(log.flush_lsn.value);
+  proto::AppendAck ack = make_ack(log);
   ack.set_has_gap(has_gap);
   if (has_pressure) *ack.mutable_pressure() = get_pressure_(log);
   environment_.send_notification(connection, ack);

@@ -48,6 +48,8 @@ class Streams {
   /// history of the promised term is durable.
   void send_acks(Log& log);
   void send_ack_with_pressure(ConnectionId connection, Log& log, bool has_gap);
+  /// Sends a proto::WaiveCleanStopRequest on to the writer of the promised term.
+  void relay_waiver_request(Log& log, Lsn no_unlogged_relations_lsn);
   /// Tells the log's writers of each 2 MiB that the page servers ingest, which advances their ingest window.
   void report_ingest_progress(Log& log);
   /// Sends the positions that `ping` asks for.

@@ -4,7 +4,6 @@
 
 #include "common/units.h"
 #include "consensus/acceptor.h"
-#include "keeper/serving/unlogged_guard.h"
 #include "keeper/store/wal_index.h"
 
 namespace baton::keeper {
@@ -65,7 +64,8 @@ struct Log {
   /// When the holder of the promised term becomes silent, unless it is heard.
   TimePoint silence_time;
   bool is_writer_silent = false;
-  UnloggedGuard unlogged_guard;
+  /// The latest term whose writer has reported proto::Append.has_waived_clean_stop to this process.
+  Term clean_stop_waiver_term;
   /// This keeper has taken over the uploads from keepers that rank before it.
   bool has_taken_over_uploads = false;
   /// How many uploads in a row were small. Each doubles the time until the next small one.

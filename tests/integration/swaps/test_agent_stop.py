@@ -55,7 +55,28 @@ def test_stop_waits_for_a_slow_clean_stop(new_cluster, has_unflushed_commit):
     assert new_cluster.query(STATE_QUERY) == [(1000, 2)]
 
 
-def test_stop_reports_the_loss_of_unlogged_rows(cluster):
+def test_stop_waits_for_stopped_keepers(new_cluster):
+    cluster = new_cluster
+    cluster.start(node_options={"agent.hang_timeout": "2s"})
+    create_state(cluster)
+    agent_id = cluster.get_tenant()["primary"]["agent"]
+    for keeper_id in ("keeper-1", "keeper-2"):
+        cluster.stop_node(keeper_id)
+
+    with ThreadPoolExecutor(1) as executor:
+        result = executor.submit(cluster.stop_node, agent_id)
+        # This outlasts the drain and hang_timeout.
+        time.sleep(14)
+        for keeper_id in ("keeper-1", "keeper-2"):
+            cluster.start_node(keeper_id)
+        result.result()
+
+    assert cluster.query(STATE_QUERY) == [(1000, 2)]
+
+
+def test_stop_reports_the_loss_of_unlogged_rows(new_cluster):
+    cluster = new_cluster
+    cluster.start(node_options={"agent.stop_keeper_timeout": "1s"})
     create_state(cluster)
     agent_id = cluster.get_tenant()["primary"]["agent"]
     for keeper_id in ("keeper-1", "keeper-2"):

@@ -2,9 +2,11 @@
 
 import contextlib
 import random
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import psutil
+import psycopg
 import pytest
 
 from support.cluster import run_program
@@ -12,7 +14,7 @@ from support.computes import crash_primary
 from support.libpq_requests import read_error, start_sleeping_query
 from support.namespaces import add_partition, needs_namespaces, run_in_namespaces
 from support.processes import freeze_tree, resume_processes
-from support.rpc import count_pre_votes, request_stop, stop_without_successor
+from support.rpc import request_stop, request_waiver, stop_without_successor
 from support.storage import get_value
 from support.waiting import wait_until
 
@@ -26,6 +28,10 @@ CHANGES = (
     "REINDEX TABLE {table}",
     "BEGIN; TRUNCATE {table}; ROLLBACK",
 )
+
+
+def get_insert_lsn(cluster, name="main"):
+    return cluster.query("SELECT (pg_current_wal_insert_lsn() - '0/0')::bigint", name=name)[0][0]
 
 
 @needs_namespaces
@@ -47,17 +53,37 @@ def test_swap_between_partitioned_agents_keeps_the_rows_or_fails():
 
 
 @pytest.mark.parametrize("statement", [CREATE_CART, "ALTER TABLE item SET UNLOGGED", "CREATE UNLOGGED SEQUENCE cart"])
-def test_keepers_refuse_an_election_that_missed_the_first_unlogged_relation(shared_cluster, statement):
+def test_primary_with_a_later_unlogged_relation_refuses_the_waiver(shared_cluster, statement):
     cluster, name = shared_cluster, f"first_unlogged_{len(statement)}_{statement[0].lower()}"
     cluster.create_tenant(name)
     cluster.query("CREATE TABLE item AS SELECT 1 AS id", name=name)
-    ((checked_lsn,),) = cluster.query("SELECT (pg_current_wal_insert_lsn() - '0/0')::bigint", name=name)
+    checked_lsn = get_insert_lsn(cluster, name)
     tenant = cluster.wait_for_primary(name)
-
-    cluster.query("CREATE TABLE other AS TABLE item", name=name)
-    assert count_pre_votes(cluster, tenant, checked_lsn) >= 2
     cluster.query(statement, name=name)
-    assert count_pre_votes(cluster, tenant, checked_lsn) < 2
+
+    for _ in range(3):
+        assert not request_waiver(cluster, tenant, checked_lsn)
+        # A grant would arrive with the next heartbeat.
+        time.sleep(0.2)
+
+
+def test_waiver_outlasts_restarts_of_the_keepers(new_cluster):
+    cluster = new_cluster
+    cluster.start(node_options={"keeper.silence_timeout": "60s"})
+    checked_lsn = get_insert_lsn(cluster)
+    cluster.query("CREATE TABLE item AS SELECT 1 AS id")
+    tenant = cluster.wait_for_primary()
+    wait_until(lambda: request_waiver(cluster, tenant, checked_lsn), "the waiver")
+    for keeper_id in tenant["keepers"]:
+        cluster.stop_node(keeper_id)
+        cluster.start_node(keeper_id)
+    assert cluster.query("INSERT INTO item VALUES (2) RETURNING baton.get_term()") == [(tenant["term"],)]
+
+    with contextlib.suppress(psycopg.errors.SerializationFailure):
+        cluster.query(CREATE_CART)
+
+    # A late election may replace the term without a clean stop, so the table must belong to a later one.
+    assert cluster.query("SELECT baton.get_term()")[0][0] > tenant["term"]
 
 
 def test_tenant_without_unlogged_tables_needs_no_answer_of_the_old_agent(cluster):
