@@ -75,7 +75,8 @@ def main():
     if violation_count:
         print(f"The history and the cluster's logs and data are in {directory}")
     else:
-        shutil.rmtree(directory / "cluster/data" if arguments.output else directory)
+        for path in list(directory.glob("*/data")) if arguments.output else [directory]:
+            shutil.rmtree(path)
     return min(violation_count, 1)
 
 

@@ -11,8 +11,10 @@ from dataclasses import dataclass
 import psutil
 import psycopg
 
+from faults import operations
 from faults.degradation import DEGRADATIONS, degrade_node
 from faults.deployment import QUOTA_TENANT
+from support.keeper_power import cut_power
 from support.processes import find_processes
 
 EXCLUSIVE = "exclusive"
@@ -218,17 +220,32 @@ def wipe_keeper(injector):
     injector.kill_nodes(injector.choose_nodes("keeper"), wipe=True)
 
 
-def restore_node(injector, role):
+@register_fault("keeper", (0, 4))
+def reboot_keeper(injector):
+    injector.reboot_nodes(injector.choose_nodes("keeper"))
+
+
+@register_fault("keeper", (8, 10))
+def slow_keeper_disk(injector):
+    injector.slow_disk(*injector.choose_nodes("keeper"))
+
+
+def restore_node(injector, role, is_reboot=False):
     (node_id,) = injector.choose_nodes(role)
     copy_directory = injector.copy_disk(node_id)
     time.sleep(2)
-    injector.kill_nodes([node_id])
+    (injector.reboot_nodes if is_reboot else injector.kill_nodes)([node_id])
     injector.restore_disk(node_id, copy_directory)
 
 
 @register_fault("keeper", (0, 2))
 def restore_keeper(injector):
     restore_node(injector, "keeper")
+
+
+@register_fault("keeper", (0, 2))
+def restore_rebooted_keeper(injector):
+    restore_node(injector, "keeper", is_reboot=True)
 
 
 @register_fault("keeper", (0, 2))
@@ -250,7 +267,7 @@ def lose_quorum(injector):
 
 
 @register_fault(EXCLUSIVE, (5, 6))
-def restore_keeper_beside_lagging_keeper(injector):
+def restore_keeper_beside_lagging_keeper(injector, is_reboot=False):
     """Only the keeper that is down has the latest commits. The other two must not form a quorum without them."""
     restored, lagging, current = injector.choose_nodes("keeper", 3)
     injector.fault.is_outage = True
@@ -261,10 +278,22 @@ def restore_keeper_beside_lagging_keeper(injector):
     injector.kill_nodes([current])
     restarted_nodes = [restored, *deployment.list_node_ids("agent", "pageserver")]
     deployment.kill_nodes(restarted_nodes[1:], wipe=True)
+    if is_reboot:
+        cut_power([{"pid": deployment.processes[restored].pid}])
     deployment.kill_node(restored)
     injector.restore_disk(restored, copy_directory)
     for node_id in [lagging, *restarted_nodes]:
         deployment.start_node(node_id)
+
+
+@register_fault(EXCLUSIVE, (5, 6))
+def restore_rebooted_keeper_beside_lagging_keeper(injector):
+    restore_keeper_beside_lagging_keeper(injector, is_reboot=True)
+
+
+@register_fault("pageserver", (8, 10))
+def slow_pageserver_disk(injector):
+    injector.slow_disk(*injector.choose_nodes("pageserver"))
 
 
 @register_fault("pageserver")
@@ -314,6 +343,31 @@ def branch_tenant(injector):
     injector.add_evidence("the branch was read")
 
 
+@register_fault("control", (0, 1))
+def interrupt_api_branch(injector):
+    operations.interrupt_api_branch(injector)
+
+
+@register_fault("compute", (0, 1))
+def swap_through_api(injector):
+    operations.swap_through_api(injector)
+
+
+@register_fault("compute", (2, 5))
+def resize_memory(injector):
+    operations.resize_memory(injector)
+
+
+@register_fault("growth", (0, 1), is_repeatable=False)
+def grow_tenant(injector):
+    operations.grow_until_split(injector)
+
+
+@register_fault("backup", (0, 1))
+def recover_at_second_site(injector):
+    operations.recover_at_second_site(injector)
+
+
 @register_fault("control", (4, 8))
 def kill_control_plane(injector):
     injector.kill_nodes(injector.deployment.list_node_ids("controller", "etcd"))
@@ -352,6 +406,12 @@ def exhaust_quota(injector):
 def kill_cluster(injector):
     injector.fault.is_outage = True
     injector.kill_nodes(list(injector.deployment.processes))
+
+
+@register_fault(EXCLUSIVE, (0, 2))
+def reboot_cluster(injector):
+    injector.fault.is_outage = True
+    injector.reboot_nodes(list(injector.deployment.processes))
 
 
 @register_fault(EXCLUSIVE, (0, 1))

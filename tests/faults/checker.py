@@ -37,7 +37,9 @@ CHECKS = [
     check_liveness.check_stable_terms,
     check_liveness.check_coverage,
     check_commands.check_status_durations,
-    check_commands.check_branches,
+    check_commands.check_copies,
+    check_commands.check_operations,
+    check_commands.check_sizes,
     slot.check_slot,
 ]
 PRINTED_VIOLATIONS_PER_RULE = 3

@@ -33,6 +33,7 @@ class SharedState:
 
 class Client:
     is_replica = False
+    stays_connected = False  # During a pause, so that its proxy keeps the session of a suspended tenant.
     # The timeouts release the row locks of sessions behind a frozen proxy.
     settings = "-c lock_timeout=1s -c idle_in_transaction_session_timeout=2s"
 
@@ -61,9 +62,16 @@ class Client:
             finally:
                 self.session.close()
 
+    def wait_for_next_action(self, seconds):
+        """Returns whether the session should end."""
+        while self.shared.sleep(seconds):
+            if not self.stays_connected or self.shared.stop_event.is_set():
+                return True
+        return False
+
     def repeat_actions(self, weights, count):
         for action in self.random.choices(list(weights), list(weights.values()), k=count):
-            if self.shared.sleep(self.random.expovariate(1) * self.shared.think_seconds):
+            if self.wait_for_next_action(self.random.expovariate(1) * self.shared.think_seconds):
                 return
             action()
             if self.session.is_in_transaction() and self.session.execute("rollback", "ROLLBACK").error:

@@ -52,6 +52,9 @@ class CommandRecorder:
         else:
             self.run_command(*arguments)
             end = time.monotonic()
+        self.read_and_purge_branch(tenant, branch, start, end)
+
+    def read_and_purge_branch(self, tenant, branch, start, end):
         try:
             self.record(tenant, "branch", start, end, rows=read_registers(url := self.get_url(branch)))
             with connect_to_schema(url) as connection:

@@ -40,6 +40,7 @@ class TemporaryTableClient(DeferredClient):
     """Also updates a temporary table in each write. Its backend commits the removal of that table when it exits."""
 
     has_temporary_table = True
+    stays_connected = False
 
     def use_session(self):
         statement = "CREATE TEMP TABLE scratch AS SELECT 'initial' AS token"

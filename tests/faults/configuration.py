@@ -7,6 +7,7 @@ from support.cluster import BATON, run_program
 
 RPC_PORTS = {"blob": 9010, "keeper": 9011, "pageserver": 9012, "agent": 9013, "proxy": 9014, "controller": 9015}
 PRIMARY_PORT, REPLICA_PORT, S3_PORT, ETCD_PORT, ETCD_PEER_PORT = 9000, 9001, 9002, 9003, 9004
+API_PORT = 9005
 COMPUTE_PORTS = "9100-9499"
 
 
@@ -49,7 +50,8 @@ def write_configuration(directory, hosts, node_options):
 def get_role_settings(role, host, blob_host, bucket):
     object_store = {"endpoint": f"https://{blob_host}:{S3_PORT}", **bucket}
     if role in ("keeper", "pageserver", "controller"):
-        return {f"object_store.{key}": value for key, value in object_store.items()}
+        listeners = {"http_listen": f"{host}:{API_PORT}"} if role == "controller" else {}
+        return {**listeners, **{f"object_store.{key}": value for key, value in object_store.items()}}
     if role == "proxy":
         listeners = {"primary_listen": f"{host}:{PRIMARY_PORT}", "replica_listen": f"{host}:{REPLICA_PORT}"}
         return {**listeners, "tls_certificate_file": "proxy.crt", "tls_key_file": "proxy.key"}

@@ -1,5 +1,6 @@
 """A cluster on this machine whose nodes are child processes, each with an address of its own."""
 
+import os
 import shutil
 import subprocess
 import time
@@ -8,6 +9,7 @@ from faults.configuration import get_role, write_configuration
 from faults.recorder import Target
 from support.cluster import BATON, Cluster, run_program
 from support.processes import kill_trees
+from support.second_bucket import SecondBucket
 from support.waiting import wait_until
 
 QUOTA_TENANT = "quota"
@@ -32,6 +34,8 @@ class Deployment(Cluster):
         self.hosts = {node_id: network.add_host(node_id) for node_id in node_ids}
         self.processes = {}  # The nodes that should be running.
         self.replica_counts = {}
+        self.storage_environment = {}  # Further variables of keepers and page servers.
+        self.second_site = None
 
     def run(self, *arguments, **options):
         return run_program(BATON, "--dir", self.directory, *arguments, **options)
@@ -56,8 +60,17 @@ class Deployment(Cluster):
             targets.append(Target(self.get_url(name), replica_url, is_intermittent=name == INTERMITTENT_TENANT))
         return targets
 
+    def start_backup(self):
+        """Starts a second site, which no fault affects, and a continuous backup to its bucket."""
+        self.second_site = SecondBucket(self.directory.with_name("second-site"))
+        self.second_site.host = self.network.shared_host or self.second_site.host
+        self.second_site.start()
+        self.second_site.run_backup(self, "create", "--continuous")
+
     def stop(self):
         self.kill_nodes(list(self.processes))
+        if self.second_site:
+            self.second_site.stop_if_configured()
 
     def list_node_ids(self, *roles):
         return [node_id for node_id in self.hosts if get_role(node_id) in roles]
@@ -69,6 +82,8 @@ class Deployment(Cluster):
         command = [BATON, "serve", get_role(node_id), "--config", f"nodes/{node_id}.toml"]
         with open(self.directory / "logs" / f"{node_id}.log", "a") as log:
             options = {"cwd": self.directory, "stdout": log, "stderr": log, "start_new_session": True}
+            if get_role(node_id) in ("keeper", "pageserver"):
+                options["env"] = {**os.environ, **self.storage_environment}
             self.processes[node_id] = subprocess.Popen([*self.network.get_command_prefix(node_id), *command], **options)
 
     def kill_nodes(self, node_ids, wipe=False):

@@ -14,7 +14,8 @@ from dataclasses import dataclass, field
 CONNECTION_LOST = "lost"
 CLIENT_TIMEOUT = "timeout"
 UNKNOWN_OUTCOME_ERRORS = {"08007", CONNECTION_LOST, CLIENT_TIMEOUT}
-COMMAND_KINDS = {"status", "swap", "branch"}  # Commands of the CLI; every other kind is a request through a proxy.
+# Commands of the CLI or the API; every other kind is a request through a proxy.
+COMMAND_KINDS = {"status", "swap", "branch", "backup", "operation", "resize"}
 
 
 @dataclass(slots=True)

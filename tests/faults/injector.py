@@ -12,6 +12,8 @@ import psutil
 from faults.configuration import S3_PORT, get_role
 from faults.history import Fault
 from support.control_plane import make_s3_client
+from support.disks import set_write_delay
+from support.keeper_power import cut_power
 from support.processes import freeze_tree, is_running, kill_tree, resume_processes
 from support.waiting import wait_until
 
@@ -52,6 +54,24 @@ class Injector:
         for node_id in node_ids:
             self.repairs.callback(self.deployment.start_node, node_id)
         self.add_evidence(f"{node_ids} exited")
+
+    def reboot_nodes(self, node_ids):
+        """Kills the nodes, and empties the shared memory from which a keeper would prove that its disk is current."""
+        pids = {node_id: self.deployment.processes[node_id].pid for node_id in node_ids}
+        cut_power([{"pid": pids[i]} for i in node_ids if get_role(i) == "keeper"], pids.values())
+        self.kill_nodes(node_ids)
+
+    def slow_disk(self, node_id):
+        """Delays each write until the repair, which first waits until the node reports its disk."""
+
+        def wait_for_report():
+            error = wait_until(lambda: self.deployment.get_node(node_id).get("error"), f"{node_id}'s error", 30, 0.5)
+            self.add_evidence(f"{node_id} with {delay_ms=} reported: {error}")
+
+        self.add_targets([node_id])
+        set_write_delay(self.deployment, node_id, delay_ms := self.random.choice([300, 2000]))
+        self.repairs.callback(set_write_delay, self.deployment, node_id, 0)
+        self.repairs.callback(wait_for_report)
 
     def stop_nodes(self, node_ids):
         self.add_targets(node_ids)

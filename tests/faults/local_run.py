@@ -9,9 +9,11 @@ from faults.deployment import Deployment
 from faults.network import LoopbackNetwork, NamespaceNetwork, find_missing_privilege
 from faults.recorder import record_clients, save_final_states
 from faults.schedule import FINAL_ROUND, SCENARIOS, FaultRunner, generate_rounds, get_node_counts, parse_rounds
+from support.disks import build_slow_disk_library
 from support.sanitizers import check_sanitizer_reports
 
 PAUSE_SECONDS = 1.5  # Undisturbed load before each round.
+SPLIT_OPTIONS = {"controller.max_shard_size": "64MB", "controller.load_window": "3s"}
 
 
 def run_rounds(runner, rounds):
@@ -20,6 +22,17 @@ def run_rounds(runner, rounds):
         if not runner.run_round(names):
             break
     time.sleep(PAUSE_SECONDS)
+
+
+def start_deployment(deployment, rounds, node_options):
+    """Starts the cluster with what the faults of rounds need. Without rounds, any fault may be chosen."""
+    fault_names = {name for names in rounds for name in names} or FAULT_TYPES.keys()
+    if fault_names & {"slow_keeper_disk", "slow_pageserver_disk"}:
+        deployment.storage_environment = build_slow_disk_library(deployment.directory.parent)
+    targets = deployment.start({**(SPLIT_OPTIONS if "grow_tenant" in fault_names else {}), **node_options})
+    if "recover_at_second_site" in fault_names:
+        deployment.start_backup()
+    return targets
 
 
 def run_local_cluster(arguments, load):
@@ -34,7 +47,7 @@ def run_local_cluster(arguments, load):
     network = LoopbackNetwork() if missing_privilege else NamespaceNetwork()
     deployment = Deployment(directory / "cluster", network, get_node_counts(rounds))
     try:
-        targets = deployment.start(dict(option.split("=", 1) for option in arguments.node_option))
+        targets = start_deployment(deployment, rounds, dict(option.split("=", 1) for option in arguments.node_option))
         tenants = [target.get_tenant() for target in targets if not target.is_intermittent]
         runner = FaultRunner(deployment, directory, random.Random(arguments.seed), tenants)
         with record_clients(targets, *load):

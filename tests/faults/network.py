@@ -31,6 +31,8 @@ def find_missing_privilege():
 class LoopbackNetwork:
     """Needs no privilege, and cannot partition."""
 
+    shared_host = None  # Every node reaches every loopback address.
+
     def __init__(self):
         generator = random.SystemRandom()
         self.prefix = f"127.{generator.randint(1, 254)}.{generator.randint(1, 254)}"
@@ -49,6 +51,8 @@ class NamespaceNetwork:
 
     The namespaces have no name and no link to the machine's network, and disappear with their processes.
     """
+
+    shared_host = ROUTER_ADDRESS  # An address of this process that every node reaches.
 
     def __init__(self, mtu=1500):
         self.mtu = mtu

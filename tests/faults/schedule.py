@@ -36,6 +36,10 @@ SCENARIOS = {
     "exhaust_quota",
     "rebuild": "flush_tenant wipe_keeper drain_keeper kill_keeper+kill_primary drain_pageserver drain_agent "
     "split_tenant degrade_object_storage+wipe_keeper",
+    "disks": "restore_rebooted_keeper+kill_primary slow_keeper_disk+slow_pageserver_disk+kill_primary "
+    "restore_rebooted_keeper_beside_lagging_keeper reboot_cluster",
+    "operations": "interrupt_api_branch reboot_keeper+swap_through_api resize_memory grow_tenant+kill_pageserver "
+    "kill_pageserver+recover_at_second_site",
 }
 SPARE_NODE_COUNTS = {"drain_keeper": {"keeper": 4}, "drain_pageserver": {"pageserver": 3}, "drain_agent": {"agent": 4}}
 # These need object storage or the controller, so a random round omits the groups that would block them.
@@ -44,6 +48,9 @@ CONFLICTS = {
     "branch_tenant": {"blob", "control"},
     "stop_object_storage": {"pageserver"},
     "swap_primary": {"control"},
+    "swap_through_api": {"control"},
+    "resize_memory": {"control"},
+    "interrupt_api_branch": {"blob"},
 }
 
 

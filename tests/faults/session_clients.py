@@ -8,6 +8,8 @@ from faults.session import SessionClosed
 class PortableClient(Client):
     """Keeps its connection for as long as it can, with a setting, prepared statements and currval()."""
 
+    stays_connected = True
+
     def use_session(self):
         self.session.is_portable = True
         self.use_state(action_count=100_000)
@@ -77,6 +79,8 @@ class PortableClient(Client):
 
 class PinnedClient(PortableClient):
     """Also holds state that a swap can lose, in which case it must be disconnected."""
+
+    stays_connected = False
 
     def use_session(self):
         value = str(self.random.randrange(2**31))

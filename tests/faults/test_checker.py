@@ -484,8 +484,43 @@ def test_reports_slow_status(history):
         ([[0, 1, "a", True]], {"branch.content", "branch.missing_commit"}),
     ],
 )
-def test_branch_has_exactly_the_commits_before_its_point(history, rows, rules):
-    history.add("branch", 1.5, term=None, rows=[*rows, [9, 9, "probe-9", True]])
+@pytest.mark.parametrize("kind", ["branch", "backup"])
+def test_copy_has_exactly_the_commits_before_its_point(history, kind, rows, rules):
+    history.add(kind, 1.5, term=None, rows=[*rows, [9, 9, "probe-9", True]])
+    assert history.get_rules() == {rule.replace("branch", kind) for rule in rules}
+
+
+@pytest.mark.parametrize("kind", ["branch", "backup"])
+@pytest.mark.parametrize("version, token, has_gap", [(1, "a", True), (2, "b", False)])
+def test_copy_with_a_commit_has_all_that_preceded_it(history, kind, version, token, has_gap):
+    history.write(2.5, "c", {2: 1})
+    rows = [[0, version, token, True], [1, version, token, True], [2, 1, "c", True], [9, 9, "probe-9", True]]
+    history.add(kind, 1.5, duration=2, term=None, rows=rows)
+    assert history.get_rules() == ({f"{kind}.gap"} if has_gap else set())
+
+
+@pytest.mark.parametrize(
+    "replies, has_effect, rules",
+    [
+        ([(1, "running", False), (1, "succeeded", True), (1, "succeeded", True)], True, set()),
+        ([(1, "failed", False)], False, set()),
+        ([(1, "failed", True)], True, set()),
+        ([(1, "running", False), (2, "succeeded", True)], True, {"api.repeated_operation"}),
+        ([(1, "succeeded", True)], False, {"api.wrong_state"}),
+        ([(1, "failed", False)], True, {"api.wrong_state"}),
+        ([(1, "failed", True), (1, "succeeded", True)], True, {"api.wrong_state"}),
+        ([(1, "running", True)], True, {"api.wrong_state"}),
+    ],
+)
+def test_idempotency_key_has_one_operation_with_a_true_state(history, replies, has_effect, rules):
+    replies = [dict(zip(("id", "state", "is_committed"), reply)) for reply in replies]
+    history.add("operation", 1.5, term=None, value={"replies": replies, "has_effect": has_effect})
+    assert history.get_rules() == rules
+
+
+@pytest.mark.parametrize("actual, rules", [("1GB", set()), ("2MB", {"resize.wrong_size"})])
+def test_primary_has_the_requested_size(history, actual, rules):
+    history.add("resize", 1.5, term=None, value={"expected": "1GB", "actual": actual})
     assert history.get_rules() == rules
 
 

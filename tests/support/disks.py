@@ -42,16 +42,23 @@ def fill_disk(mount_point):
     return path
 
 
-def preload_slow_disk_library(monkeypatch, output_directory):
-    """Enables set_write_delay for the nodes that start afterwards."""
+def build_slow_disk_library(output_directory):
+    """Returns the environment variables that enable set_write_delay for a node."""
     library = output_directory / "slow_disk.so"
     run_program("cc", "-shared", "-fPIC", "-o", library, Path(__file__).with_name("slow_disk.c"))
-    for environment in (os.environ, CLIENT_ENVIRONMENT):
-        monkeypatch.setitem(environment, "LD_PRELOAD", str(library))
-        monkeypatch.setitem(environment, "ASAN_OPTIONS", "verify_asan_link_order=0")
+    return {"LD_PRELOAD": str(library), "ASAN_OPTIONS": "verify_asan_link_order=0"}
+
+
+def preload_slow_disk_library(monkeypatch, output_directory):
+    """Enables set_write_delay for the nodes that start afterwards."""
+    for name, value in build_slow_disk_library(output_directory).items():
+        for environment in (os.environ, CLIENT_ENVIRONMENT):
+            monkeypatch.setitem(environment, name, value)
 
 
 def set_write_delay(cluster, node_id, delay_ms):
     """Applies to the existing directories of the node. A negative delay_ms fails each write."""
-    for directory in (cluster.directory / "data" / node_id).glob("**"):
-        (directory / "slow-disk").write_text(str(delay_ms))
+    for directory, _, _ in os.walk(cluster.directory / "data" / node_id):
+        with contextlib.suppress(FileNotFoundError):  # The node has deleted the directory, or it has no delay.
+            path = Path(directory, "slow-disk")
+            path.write_text(str(delay_ms)) if delay_ms else path.unlink()
