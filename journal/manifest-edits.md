@@ -10,11 +10,11 @@ Every upload rewrote the manifest, and every poll of a follower read it: 0.8 MB 
 | One object per run | A cold attach needs a request per run |
 | **The manifest object is the edit, and refers to one immutable snapshot** | Chosen. The conditional write, the sequence and the nonce stay on one object |
 
-An edit lists at most 128 layers, about 22 kB by arithmetic. The unit test holds it below a fifth of a manifest of 1,000 layers under random changes.
+An edit lists at most 128 layers, about 22 kB by arithmetic. It also [names the others](bugs/missing-snapshot-makes-shard-unreadable.md), which raised the
+manifest uploads of the simulated 23 TB tenant from 261 to 544 kB/s, beside 350 MB/s of layers. The unit test holds it below a fifth of a manifest of 1,000 layers under random changes.
 The deletion simulation runs with limits of 1 to 6 layers.
 
-The costs are a second request for a cold reader, a listing per acquisition, and a new way for a bucket copy to be incomplete. Page servers repair a missing snapshot.
-If they have lost their disks too, the shard is unreadable until that object is restored, as with a missing base layer.
+The costs are a second request for a cold reader, a listing per acquisition, and a new way for a bucket copy to be incomplete. A missing snapshot is rebuilt from its layers.
 
 ## Deletions
 

@@ -22,6 +22,7 @@ struct Footer {
   uint32_t format_version = kLayerFormatVersion;
   uint32_t magic = kLayerMagic;
 };
+static_assert(sizeof(Footer) == kLayerFooterBytes);
 
 uint64_t mix_bits(uint64_t value) {
   value = (value ^ (value >> 32)) * 0xd6e8feb86659fd93;
@@ -77,15 +78,19 @@ std::string LayerIndex::encode(std::span<const BlockEntry> blocks, std::span<con
   return output;
 }
 
+uint64_t LayerIndex::get_encoded_bytes(std::string_view footer) {
+  const auto fields = load_value<Footer>(footer.data());
+  return fields.block_count * sizeof(BlockEntry) + fields.filter_word_count * sizeof(uint64_t) +
+         sizeof(Footer);
+}
+
 StatusOr<LayerIndex> LayerIndex::decode(const proto::LayerInfo& info, std::string_view bytes) {
   if (bytes.size() < sizeof(Footer) || compute_layer_crc(info.id(), bytes) != info.index_crc()) {
     return make_error(StatusCode::kDataLoss, "the index of layer {:016x} fails its checksum", info.id());
   }
   const auto footer = load_value<Footer>(bytes.data() + bytes.size() - sizeof(Footer));
-  const size_t expected_bytes =
-      footer.block_count * sizeof(BlockEntry) + footer.filter_word_count * sizeof(uint64_t) + sizeof(Footer);
   if (footer.magic != kLayerMagic || footer.format_version != kLayerFormatVersion ||
-      bytes.size() != expected_bytes) {
+      bytes.size() != get_encoded_bytes(view_bytes(footer))) {
     return make_error(StatusCode::kFailedPrecondition, "layer {:016x} has unsupported format_version={}",
                       info.id(), footer.format_version);
   }

@@ -56,6 +56,8 @@ struct BlockEntry {
 };
 static_assert(sizeof(BlockEntry) == 40);
 
+inline constexpr size_t kLayerFooterBytes = 16;
+
 /// The checksum of a block or an index, which differs between files.
 uint32_t compute_layer_crc(uint64_t layer_id, std::string_view bytes);
 
@@ -81,6 +83,8 @@ class LayerIndex {
   /// `bytes` is the file from `info.index_offset` on. Returns DataLoss if it is damaged.
   static StatusOr<LayerIndex> decode(const proto::LayerInfo& info, std::string_view bytes);
   static std::string encode(std::span<const BlockEntry> blocks, std::span<const uint64_t> key_hashes);
+  /// Returns the size of the index that ends with `footer`, which has kLayerFooterBytes.
+  static uint64_t get_encoded_bytes(std::string_view footer);
 
   [[nodiscard]] LayerIndex make_summary(uint64_t layer_id) const;
   [[nodiscard]] bool is_summary() const { return is_summary_; }

@@ -1,5 +1,7 @@
 #include "pageserver/remote/manifest.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 #include <cinttypes>
 #include <cstdio>
@@ -74,6 +76,54 @@ StatusOr<ManifestSnapshotPtr> read_snapshot(ObjectStore& objects, const std::str
   proto::LayerList content;
   RETURN_IF_ERROR(add_context(decode_stored_message(object.content, content), object_key));
   return std::make_shared<const ManifestSnapshot>(object_key, std::move(content));
+}
+
+Status make_missing_snapshot_error(const std::string& prefix, const std::string& snapshot_key,
+                                   std::string_view detail = "") {
+  Status status = make_error(
+      StatusCode::kDataLoss,
+      "{} needs {}, which is missing or damaged, as when the bucket was replaced by an incomplete copy{}",
+      get_manifest_key(prefix), snapshot_key, detail);
+  status.SetPayload(kMissingSnapshotPayload, absl::Cord());
+  return status;
+}
+
+StatusOr<StoredManifest> read_manifest_and_snapshot(ObjectStore& objects, const std::string& prefix,
+                                                    const ManifestSnapshotPtr& cached_snapshot) {
+  std::string missing_key;
+  while (true) {
+    ASSIGN_OR_RETURN(StoredManifest stored, read_manifest_object(objects, prefix));
+    const std::string& snapshot_key = stored.manifest.snapshot_key();
+    auto snapshot = read_snapshot(objects, snapshot_key, cached_snapshot);
+    if (absl::IsNotFound(snapshot.status()) || absl::IsDataLoss(snapshot.status())) {
+      // The owner may have replaced and deleted the snapshot between the two requests.
+      if (std::exchange(missing_key, snapshot_key) != snapshot_key) continue;
+      return make_missing_snapshot_error(prefix, snapshot_key);
+    }
+    ASSIGN_OR_RETURN(stored.snapshot, std::move(snapshot));
+    Status status = stored.snapshot ? stored.snapshot->expand_edit(stored.manifest) : OkStatus();
+    status.Update(check_manifest(stored.manifest));
+    RETURN_IF_ERROR(add_context(status, get_manifest_key(prefix)));
+    return stored;
+  }
+}
+
+/// Stores an edit as a whole manifest with the same content, without reading its snapshot.
+Status rebuild_manifest(ObjectStore& objects, const std::string& prefix) {
+  ASSIGN_OR_RETURN(StoredManifest stored, read_manifest_object(objects, prefix));
+  const std::string snapshot_key = stored.manifest.snapshot_key();
+  if (snapshot_key.empty()) return OkStatus();
+  Status status = expand_edit_from_layers(objects, stored.manifest);
+  // A NotFound of a layer must not pass for a missing manifest.
+  if (absl::IsDataLoss(status) || absl::IsNotFound(status)) {
+    return make_missing_snapshot_error(prefix, snapshot_key,
+                                       fmt::format(". It cannot be rebuilt: {}", status.message()));
+  }
+  RETURN_IF_ERROR(status);
+  status = write_manifest(objects, prefix, std::move(stored.manifest), stored.etag).status();
+  if (status.ok()) spdlog::warn("object storage lacked {}, which was rebuilt from its layers", snapshot_key);
+  // Another reader was faster, or the owner has written a later manifest.
+  return absl::IsFailedPrecondition(status) ? OkStatus() : status;
 }
 
 }  // namespace
@@ -163,28 +213,10 @@ RunWriter::LayerHandler make_syncer(LayerStore& layers) {
 
 StatusOr<StoredManifest> read_manifest(ObjectStore& objects, const std::string& prefix,
                                        const ManifestSnapshotPtr& cached_snapshot) {
-  std::string missing_key;
-  while (true) {
-    ASSIGN_OR_RETURN(StoredManifest stored, read_manifest_object(objects, prefix));
-    const std::string& snapshot_key = stored.manifest.snapshot_key();
-    auto snapshot = read_snapshot(objects, snapshot_key, cached_snapshot);
-    if (absl::IsNotFound(snapshot.status()) || absl::IsDataLoss(snapshot.status())) {
-      // The owner may have replaced and deleted the snapshot between the two requests.
-      if (std::exchange(missing_key, snapshot_key) != snapshot_key) continue;
-      Status status =
-          make_error(StatusCode::kDataLoss,
-                     "{} needs {}, which is missing or damaged, as when the bucket was replaced by "
-                     "an incomplete copy",
-                     get_manifest_key(prefix), snapshot_key);
-      status.SetPayload(kMissingSnapshotPayload, absl::Cord());
-      return status;
-    }
-    ASSIGN_OR_RETURN(stored.snapshot, std::move(snapshot));
-    Status status = stored.snapshot ? stored.snapshot->expand_edit(stored.manifest) : OkStatus();
-    status.Update(check_manifest(stored.manifest));
-    RETURN_IF_ERROR(add_context(status, get_manifest_key(prefix)));
-    return stored;
-  }
+  StatusOr<StoredManifest> stored = read_manifest_and_snapshot(objects, prefix, cached_snapshot);
+  if (!is_snapshot_missing(stored.status())) return stored;
+  RETURN_IF_ERROR(rebuild_manifest(objects, prefix));
+  return read_manifest_and_snapshot(objects, prefix, nullptr);
 }
 
 bool is_snapshot_missing(const Status& status) {
@@ -197,19 +229,21 @@ StatusOr<StoredManifest> read_manifest_or_header(ObjectStore& objects, const std
     RETURN_IF_ERROR(add_context(check_manifest(header.manifest), get_manifest_key(prefix)));
     return header;
   }
-  StatusOr<StoredManifest> stored = read_manifest(objects, prefix);
+  StatusOr<StoredManifest> stored = read_manifest_and_snapshot(objects, prefix, nullptr);
   if (!is_snapshot_missing(stored.status())) return stored;
   // If `header` is older than the incomplete manifest, no write with its ETag succeeds.
   header.manifest.clear_runs();
   header.manifest.clear_pending_runs();
-  header.manifest.clear_layer_references();
+  take_references(header.manifest);
   return header;
 }
 
 StatusOr<StoredManifest> read_active_manifest(ObjectStore& objects, const ShardKey& key,
                                               ManifestVersion known,
                                               const ManifestSnapshotPtr& cached_snapshot) {
-  StatusOr<StoredManifest> result = read_manifest(objects, to_string(key), cached_snapshot);
+  // A page server that knows the manifest repairs it without reading every layer.
+  const auto read = known.sequence == 0 ? read_manifest : read_manifest_and_snapshot;
+  StatusOr<StoredManifest> result = read(objects, to_string(key), cached_snapshot);
   if (absl::IsNotFound(result.status())) RETURN_IF_ERROR(check_not_rolled_back(key, known, {}));
   if (Status status = result.status(); known.sequence != 0 && is_snapshot_missing(status)) {
     status.SetPayload(kRollbackPayload, absl::Cord());

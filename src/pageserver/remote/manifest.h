@@ -86,12 +86,13 @@ Status check_runs(const RunInfoList& runs);
 /// Also returns FailedPrecondition for another major version of PostgreSQL.
 Status check_manifest(const proto::Manifest& manifest);
 
-/// `cached_snapshot` saves a request if the manifest still refers to it. The absence of another snapshot is
-/// an error for which is_snapshot_missing holds.
+/// `cached_snapshot` saves a request if the manifest still refers to it. If another snapshot is missing, the
+/// manifest is rebuilt from its layers and stored whole. If one of those is missing too, the result is an
+/// error for which is_snapshot_missing holds.
 StatusOr<StoredManifest> read_manifest(ObjectStore& objects, const std::string& prefix,
                                        const ManifestSnapshotPtr& cached_snapshot = nullptr);
 bool is_snapshot_missing(const Status& status);
-/// Like read_manifest, but returns a manifest whose snapshot is missing without its runs.
+/// Like read_manifest, but rebuilds nothing: returns a manifest whose snapshot is missing without its runs.
 StatusOr<StoredManifest> read_manifest_or_header(ObjectStore& objects, const std::string& prefix);
 /// Returns NotFound unless the manifest is ACTIVE, or the error of check_not_rolled_back. With `known`, a
 /// missing snapshot is a rollback too.

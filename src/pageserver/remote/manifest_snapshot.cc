@@ -5,6 +5,8 @@
 #include <utility>
 #include <vector>
 
+#include "pageserver/remote/layer_outlines.h"
+
 namespace baton::pageserver {
 namespace {
 
@@ -46,6 +48,7 @@ proto::Manifest ManifestSnapshot::make_edit(proto::Manifest manifest) const {
   for (int index = 0; index < content_.layers_size(); ++index)
     indexes.try_emplace(content_.layers(index).SerializeAsString(), index);
   uint32_t run_index = 0;
+  proto::LayerList referenced_layers;
   for (proto::RunInfo* run : list_runs(manifest)) {
     proto::LayerReference* reference = nullptr;
     for (proto::LayerInfo& layer : take_layers(*run)) {
@@ -62,14 +65,16 @@ proto::Manifest ManifestSnapshot::make_edit(proto::Manifest manifest) const {
         reference->set_snapshot_index(entry->second);
       }
       reference->set_layer_count(reference->layer_count() + 1);
+      *referenced_layers.add_layers() = std::move(layer);
     }
     ++run_index;
   }
+  set_layer_outlines(std::move(referenced_layers), manifest);
   return manifest;
 }
 
 Status ManifestSnapshot::expand_edit(proto::Manifest& manifest) const {
-  const auto references = std::exchange(*manifest.mutable_layer_references(), {});
+  const auto references = take_references(manifest);
   auto reference = references.begin();
   uint32_t run_index = 0;
   uint64_t referenced_count = 0;
@@ -92,6 +97,20 @@ Status ManifestSnapshot::expand_edit(proto::Manifest& manifest) const {
     ++run_index;
   }
   return reference == references.end() ? OkStatus() : make_reference_error(*reference);
+}
+
+google::protobuf::RepeatedPtrField<proto::LayerReference> take_references(proto::Manifest& edit) {
+  edit.clear_layer_outlines();
+  edit.clear_referenced_layers_crc();
+  return std::exchange(*edit.mutable_layer_references(), {});
+}
+
+Status expand_edit_from_layers(object_store::ObjectStore& objects, proto::Manifest& edit) {
+  ASSIGN_OR_RETURN(proto::LayerList layers, read_outlined_layers(objects, edit));
+  uint32_t index = 0;
+  for (proto::LayerReference& reference : *edit.mutable_layer_references())
+    reference.set_snapshot_index(std::exchange(index, index + reference.layer_count()));
+  return ManifestSnapshot("", std::move(layers)).expand_edit(edit);
 }
 
 size_t count_listed_layers(const proto::Manifest& manifest) {

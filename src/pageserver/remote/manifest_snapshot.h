@@ -4,6 +4,7 @@
 #include <string>
 
 #include "common/status.h"
+#include "object_store/object_store.h"
 #include "protocol/manifest.pb.h"
 
 namespace baton::pageserver {
@@ -29,6 +30,13 @@ class ManifestSnapshot {
 };
 
 using ManifestSnapshotPtr = std::shared_ptr<const ManifestSnapshot>;
+
+/// Clears the fields that only a stored edit has, and returns its references.
+google::protobuf::RepeatedPtrField<proto::LayerReference> take_references(proto::Manifest& edit);
+
+/// Like ManifestSnapshot::expand_edit, but reads the referenced layers' objects instead of a snapshot.
+/// Returns DataLoss if one is missing or damaged. Blocks.
+Status expand_edit_from_layers(object_store::ObjectStore& objects, proto::Manifest& edit);
 
 /// Counts the layers of the runs and the pending runs, without references.
 size_t count_listed_layers(const proto::Manifest& manifest);

@@ -77,6 +77,52 @@ TEST_F(RestorationTest, RestoresAManifestWhoseSnapshotIsMissing) {
   }
 }
 
+class SnapshotRebuildTest : public RestorationTest {
+ protected:
+  /// Returns the manifest, which is stored as an edit of a snapshot that does not exist.
+  proto::Manifest lose_snapshot() {
+    write_run();
+    replace_all_runs();
+    write_run();
+    shard_.stored = get_value(commit_manifest(*bucket_, kKey, shard_.stored.manifest, shard_.stored, 1, 0));
+    const proto::Manifest manifest = shard_.stored.manifest;
+    EXPECT_OK(bucket_->remove({manifest.snapshot_key()}));
+    return manifest;
+  }
+};
+
+TEST_F(SnapshotRebuildTest, ReaderWithoutLocalStateRebuildsTheManifestFromItsLayers) {
+  proto::Manifest expected = lose_snapshot();
+
+  const StoredManifest stored = get_value(read_active_manifest(*bucket_, kKey));
+
+  expected.clear_snapshot_key();
+  expected.set_sequence(expected.sequence() + 1);
+  expected.set_nonce(stored.manifest.nonce());
+  EXPECT_EQ(stored.manifest.DebugString(), expected.DebugString());
+  EXPECT_OK(read_stored_manifest());
+  expect_cold_content(kKey, shard_.lsn);
+}
+
+TEST_F(SnapshotRebuildTest, DamagedOrMissingLayerLeavesTheManifestUnchanged) {
+  const std::string layer_key = lose_snapshot().runs().rbegin()->layers(0).object_key();
+  const std::string content = get_value(bucket_->get(layer_key)).content;
+  std::vector<std::string> damaged_contents = {"", content.substr(0, 10), content.substr(1), content + "x"};
+  for (size_t distance = 1; distance < 200; distance += 3)
+    damaged_contents.emplace_back(content)[content.size() - distance] ^= 0x40;
+  for (const std::string& damaged_content : damaged_contents) {
+    ASSERT_OK(bucket_->put(layer_key, damaged_content));
+    ASSERT_TRUE(is_snapshot_missing(read_active_manifest(*bucket_, kKey).status()));
+  }
+  ASSERT_OK(bucket_->remove({layer_key}));
+  EXPECT_THAT(std::string(read_active_manifest(*bucket_, kKey).status().message()),
+              testing::HasSubstr(layer_key + " is missing"));
+  EXPECT_EQ(get_value(bucket_->get(get_manifest_key(to_string(kKey)))).etag, shard_.stored.etag);
+
+  ASSERT_OK(bucket_->put(layer_key, content));
+  expect_cold_content(kKey, shard_.lsn);
+}
+
 class BranchRestorationTest : public RestorationTest {
  protected:
   /// Creates a branch that the bucket then lacks, and that `empty_node_` has no file of.

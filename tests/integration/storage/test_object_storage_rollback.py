@@ -60,16 +60,41 @@ def test_pageservers_restore_the_lost_layers(new_cluster, options):
     assert get_digest(cluster, "old") == old_digest
 
 
-def test_flush_repairs_a_copy_without_the_snapshots_of_its_manifests(new_cluster):
-    cluster = new_cluster
-    start_with_items(cluster, {**LARGE_LAYER_OPTIONS, "pageserver.manifest_edit_layers": 1}, "--shards", 2)
-    expected = get_digest(cluster, TENANT)
+def remove_snapshots(cluster, shard_name):
     cluster.stop_node("blob-1")
-    snapshots = list_objects(cluster, f"{get_timeline(cluster, TENANT)}/shard-0-2/snapshot-")
+    snapshots = list_objects(cluster, f"{get_timeline(cluster, TENANT)}/{shard_name}/snapshot-")
     assert snapshots
     for path in snapshots.values():
         path.unlink()
     cluster.start_node("blob-1")
+
+
+def test_pageservers_without_disks_rebuild_a_missing_snapshot(new_cluster):
+    cluster = new_cluster
+    start_with_items(cluster, {**TRIMMING_OPTIONS, "pageserver.manifest_edit_layers": 2})
+    expected = rewrite_items(cluster, 2)
+    node_ids = [node["id"] for node in cluster.list_nodes("pageserver")]
+    for node_id in node_ids:
+        cluster.kill_node(node_id, wipe=True)
+    remove_snapshots(cluster, "shard-0-1")
+    term = cluster.kill_primary(TENANT)
+
+    for node_id in node_ids:
+        cluster.start_node(node_id)
+
+    cluster.wait_for_primary(TENANT, above_term=term)
+    assert get_digest(cluster, TENANT) == expected
+    assert any("rebuilt from its layers" in cluster.read_log(node_id) for node_id in node_ids)
+    expected = rewrite_items(cluster, 1)
+    wipe_compute_and_pageservers(cluster, TENANT)
+    assert get_digest(cluster, TENANT) == expected
+
+
+def test_flush_repairs_a_copy_without_the_snapshots_of_its_manifests(new_cluster):
+    cluster = new_cluster
+    start_with_items(cluster, {**LARGE_LAYER_OPTIONS, "pageserver.manifest_edit_layers": 1}, "--shards", 2)
+    expected = get_digest(cluster, TENANT)
+    remove_snapshots(cluster, "shard-0-2")
 
     cluster.run("tenant", "flush", TENANT, timeout=60)
 
