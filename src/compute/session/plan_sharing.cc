@@ -154,10 +154,7 @@ void process_utility(PlannedStmt* statement, const char* text, bool is_tree_read
                                  castNode(DiscardStmt, tree)->target == DISCARD_ALL);
   (previous_utility_hook != nullptr ? previous_utility_hook : standard_ProcessUtility)(
       statement, text, is_tree_read_only, context, parameters, environment, destination, completion);
-  if (!discards_plans || attached_session == nullptr) return;
-  // PostgreSQL has discarded the plans of this backend, and attach_caches() gives up those of other backends.
-  discard_literal_records();
-  attached_session->last_discard_count = ++discard_count;
+  if (discards_plans) record_plan_discard(/*is_session_change=*/false);
 }
 
 }  // namespace
@@ -179,6 +176,18 @@ void attach_caches() {
   if (std::exchange(session.last_backend_pid, MyProcPid) != MyProcPid || lost_plans)
     session.cache_owner_id = allocate_session_id();
   if (std::exchange(CacheOwnerId, session.cache_owner_id) != session.cache_owner_id) drop_private_entries();
+}
+
+void record_plan_discard(bool is_session_change) {
+  ++discard_count;
+  if (attached_session == nullptr) return;
+  attached_session->last_discard_count = discard_count;
+  if (is_session_change) {
+    CacheOwnerId = attached_session->cache_owner_id = allocate_session_id();
+  } else {
+    // attach_caches() gives up the plans of other backends.
+    discard_literal_records();
+  }
 }
 
 void watch_plan_setting(config_generic* setting) {

@@ -9,6 +9,8 @@
 #include "compute/session/settings.h"
 
 extern "C" {
+#include "commands/trigger.h"
+#include "utils/guc_hooks.h"
 #include "utils/timestamp.h"
 }
 
@@ -35,6 +37,12 @@ void handle_setting_change(config_generic* setting) {
   if (is_switching) return;
   changed_names.emplace(setting->name);
   has_changes = true;
+}
+
+/// PostgreSQL's own hook discards all plans if the value changes.
+void assign_replication_role(int value, void* extra) {
+  assign_session_replication_role(value, extra);
+  if (value != SessionReplicationRole) record_plan_discard(is_switching);
 }
 
 /// Returns the settings that may differ from the server's defaults, in the order of their records.
@@ -106,6 +114,8 @@ void install_setting_hooks() {
   pfree(static_cast<void*>(settings));
   hash_reported_defaults();
   session_hooks.change_setting = handle_setting_change;
+  reinterpret_cast<config_enum*>(find_option("session_replication_role", false, false, FATAL))->assign_hook =
+      assign_replication_role;
 }
 
 void clear_settings() {

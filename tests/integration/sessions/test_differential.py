@@ -373,6 +373,22 @@ def test_function_keeps_the_time_of_its_analysis(connect, shared_cluster):
     assert session.query("DISCARD PLANS; SELECT get_first_time() = now()") == [("t",)]
 
 
+def test_only_the_own_replication_role_renews_literals(connect):
+    session, other = connect(admin=True).pooled, connect(admin=True).pooled
+    session.query("PREPARE s AS SELECT 'now'::timestamptz")
+    expected = session.query("EXECUTE s")
+    # An unchanged value of `other` still changes the backend's setting at each switch between the sessions.
+    for role in ("replica", "replica", "origin", "local") * 3:
+        other.query(f"SET session_replication_role = {role}")
+        assert session.query("EXECUTE s") == expected
+    session.query("SET session_replication_role = replica")
+    other.query("SELECT 1")
+    renewed = session.query("EXECUTE s")
+    assert renewed > expected
+    other.query("SELECT 1")
+    assert session.query("EXECUTE s") == renewed
+
+
 def test_literal_keeps_its_value_after_a_lock_timeout_on_another_backend(connect):
     session, locker = connect(), connect()
     session.query("CREATE TABLE locked WITH (autovacuum_enabled = off) AS SELECT 1 AS id")
