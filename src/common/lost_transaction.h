@@ -1,5 +1,6 @@
 #pragma once
 
+#include <cstddef>
 #include <cstdint>
 #include <string_view>
 
@@ -54,6 +55,9 @@ inline constexpr std::string_view kTransactionModeKey = "%";
 /// In a commit record, a key that is no entry: the reply ends with the Execute message that has committed,
 /// and further messages of the request may follow.
 inline constexpr std::string_view kUnfinishedRequestKey = ">";
+
+/// A request that has shown a notice is repeated only if it has shown at most this much.
+inline constexpr size_t kMaxShownReplyBytes = 4096;
 
 /// A session's first attachment has a random key, and each later one has the next number.
 inline bool is_later_attachment(uint64_t session_key, uint64_t other_key) {

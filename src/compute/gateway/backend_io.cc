@@ -6,6 +6,7 @@
 
 #include "common/bytes.h"
 #include "common/lost_transaction.h"
+#include "compute/gateway/repeated_reply.h"
 #include "compute/log/reply_dependency.h"
 #include "compute/log/tracked_operations.h"
 #include "compute/sql/lost_transaction.h"
@@ -159,6 +160,7 @@ int put_message(char type, const char* data, size_t size_bytes) {
     claimed_session->is_in_request.store(true, std::memory_order_relaxed);
   }
   classify_reply_message(type);
+  compare_reply_message(type, body);
   is_writing = true;
   append_message_header(reply_bytes, type, body.size());
   for (; body.size() > kReplyChunkBytes; body.remove_prefix(kReplyChunkBytes)) {

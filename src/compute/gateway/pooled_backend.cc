@@ -6,6 +6,7 @@
 
 #include "compute/gateway/backend_io.h"
 #include "compute/gateway/polling.h"
+#include "compute/gateway/repeated_reply.h"
 #include "compute/log/outside_effects.h"
 #include "compute/log/reply_dependency.h"
 #include "compute/log/request_log.h"
@@ -79,8 +80,9 @@ void start_request(uint64_t request_number) {
   is_statement_cancelable = true;
   set_lost_transaction_mode(claimed_session->lost_transaction_mode);
   begin_reply();
+  expect_shown_reply(*claimed_session, request_number);
   begin_request({claimed_session->key, request_number, get_retained_reply, is_next_message_sync,
-                 announce_outside_effect});
+                 announce_outside_effect, require_matched_reply});
 }
 
 void report_state() {

@@ -151,6 +151,8 @@ Status SessionTable::open_session(Origin origin, const link::Message& message) {
   slot.can_open_in_definition_pool =
       session::is_moved_and_unpinned(session::view_entries(request.state_entries()));
   slot.lost_transaction_mode = request.transaction_mode();
+  slot.shown_request_number = request.shown_request_number();
+  slot.shown_reply_bytes = request.shown_reply().copy(slot.shown_reply.data(), slot.shown_reply.size());
   schedule_session(*session);
   return OkStatus();
 }

@@ -7,6 +7,7 @@
 #include <optional>
 #include <span>
 
+#include "common/lost_transaction.h"
 #include "common/units.h"
 #include "compute/gateway/rings.h"
 #include "compute/session/session_state.h"
@@ -34,6 +35,9 @@ struct alignas(kCacheLineBytes) SessionSlot {
   uint8_t reported_transaction_mode;
   /// OpenSession.transaction_mode.
   uint8_t lost_transaction_mode;
+  /// These two and `shown_reply` are from OpenSession.
+  uint64_t shown_request_number;
+  size_t shown_reply_bytes;
   /// Whether a ReadyForQuery is owed for the messages that have been read.
   std::atomic<bool> is_in_request;
   /// The session's last request that has consumed changes of a replication slot, and a bit for each slot that
@@ -69,6 +73,7 @@ struct alignas(kCacheLineBytes) SessionSlot {
   std::array<std::optional<uint64_t>, 32> pending_creation_counts;
 
   ByteRing<64 * kKiB> input;
+  std::array<char, kMaxShownReplyBytes> shown_reply;
 };
 inline constexpr uint64_t kNoRequest = UINT64_MAX;
 

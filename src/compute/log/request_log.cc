@@ -108,6 +108,10 @@ bool describe_continuation(wal::RequestRecord& record) {
   return is_appended;
 }
 
+void watch_transaction(XactEvent event, void* /*argument*/) {
+  if (event == XACT_EVENT_PRE_COMMIT && request) request->check_effect();
+}
+
 void watch_subtransaction(SubXactEvent event, SubTransactionId /*id*/, SubTransactionId /*parent_id*/,
                           void* /*argument*/) {
   has_committed_read_only_subtransaction |= event == SUBXACT_EVENT_PRE_COMMIT_SUB && XactReadOnly;
@@ -150,6 +154,7 @@ void confirm_term_of_wal_sender() {
 
 void init_request_log() {
   pre_commit_record_hook = build_commit_trailer;
+  RegisterXactCallback(watch_transaction, nullptr);
   RegisterSubXactCallback(watch_subtransaction, nullptr);
   previous_send_hook = std::exchange(pq_send_hook, confirm_term_of_wal_sender);
 }
@@ -172,6 +177,7 @@ void register_request_record() {
 
 void log_no_repeat_record() {
   if (!request || has_no_repeat_record) return;
+  request->check_effect();
   if (RecoveryInProgress()) {
     if (request->request_number == 0 || is_outside_effect_announced) return;
     if (request->request_number >= kFirstNewReplicaRequestNumber) {

@@ -18,6 +18,8 @@ struct RequestContext {
   bool (*is_next_message_sync)() = nullptr;
   /// Replaces the record of an outside effect on a replica, which has no log.
   void (*announce_outside_effect)() = nullptr;
+  /// Precedes each commit and outside effect, and raises an error to prevent it.
+  void (*check_effect)() = nullptr;
 };
 
 /// Call it from _PG_init.

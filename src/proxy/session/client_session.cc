@@ -186,7 +186,9 @@ void ClientSession::send_requests() {
     send_data(bytes);
     requests_.mark_sent(bytes.size(), primary_ != nullptr ? primary_->get_commit_lsn() : Lsn());
   }
-  if (is_cancel_pending_ && !is_restoring_transaction() && !std::exchange(is_cancel_sent_, true))
+  // Repeating the notices can take as long as the whole statement.
+  if (is_cancel_pending_ && (!is_restoring_transaction() || view_.is_repeating_notice()) &&
+      !std::exchange(is_cancel_sent_, true))
     output_.send_cancel(request_number_);
 }
 

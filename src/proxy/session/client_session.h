@@ -160,6 +160,11 @@ class ClientSession {
   [[nodiscard]] uint64_t get_unreleased_request_number() const {
     return first_unread_request_number_.value_or(request_number_);
   }
+  /// These two are for OpenSession, and valid during send_open.
+  [[nodiscard]] std::string_view get_shown_reply() const { return view_.get_reply_with_notice(); }
+  [[nodiscard]] uint64_t get_shown_request_number() const {
+    return request_number_ + view_.get_repeating_request_count();
+  }
   [[nodiscard]] bool has_held_replies() const { return !held_chunks_.empty(); }
   [[nodiscard]] bool has_outstanding_request() const {
     return !is_established_ || requests_.get_unanswered_count() > 0;

@@ -1,5 +1,9 @@
 #include "proxy/session/client_view.h"
 
+#include <algorithm>
+
+#include "common/lost_transaction.h"
+
 namespace baton::proxy {
 namespace {
 
@@ -15,7 +19,7 @@ bool is_completion(char type) {
 ClientView::Match ClientView::add_message(std::string_view message) {
   const char type = message[0];
   if (is_repeating()) {
-    if (type == backend::kNotice) return Match::kRepeated;
+    if (type == backend::kNotice && !is_repeating_notice()) return Match::kRepeated;
     if (!std::string_view(shown_replies_).substr(matched_bytes_).starts_with(message))
       return Match::kDifferent;
     matched_bytes_ += message.size();
@@ -23,18 +27,24 @@ ClientView::Match ClientView::add_message(std::string_view message) {
     return Match::kRepeated;
   }
   if (type == backend::kCommandComplete || type == backend::kEmptyQueryResponse) has_open_portal_ = false;
-  if (type != backend::kNoData) finish_messages();
+  if (type != backend::kNoData && type != backend::kRowDescription && type != backend::kNotice)
+    finish_messages();
   has_open_portal_ |= type == backend::kBindComplete;
   const bool is_result = record_message(type, message.substr(kMessageHeaderBytes));
+  const size_t max_bytes =
+      std::min(kMaxRepeatedReplyBytes, reply_.has_notice ? reply_offset_ + kMaxShownReplyBytes : SIZE_MAX);
   if (type == backend::kReadyForQuery && !is_in_transaction()) {
     forbid_repetition();
     is_repeatable_ = true;
-  } else if (is_result || shown_replies_.size() + message.size() > kMaxRepeatedReplyBytes) {
+  } else if (is_result || shown_replies_.size() + message.size() > max_bytes) {
     forbid_repetition();
   } else if (is_repeatable_) {
     shown_replies_.append(message);
     matched_bytes_ = shown_replies_.size();
-    if (type == backend::kReadyForQuery) matched_request_count_ = ++shown_request_count_;
+    if (type == backend::kReadyForQuery) {
+      matched_request_count_ = ++shown_request_count_;
+      reply_offset_ = matched_bytes_;
+    }
   }
   return Match::kNew;
 }
@@ -49,7 +59,7 @@ ClientView::Match ClientView::add_large_message(char type) {
 void ClientView::forbid_repetition() {
   is_repeatable_ = false;
   shown_replies_.clear();
-  matched_bytes_ = shown_request_count_ = matched_request_count_ = 0;
+  reply_offset_ = matched_bytes_ = shown_request_count_ = matched_request_count_ = 0;
 }
 
 void ClientView::restart_request_in_transaction() {
@@ -65,7 +75,10 @@ bool ClientView::record_message(char type, std::string_view body) {
   switch (type) {
     case backend::kReadyForQuery:
       transaction_status_ = body.empty() ? transaction_status::kFailed : body[0];
-      reply_ = {};
+      // The compute matches the notices of only one request.
+      return std::exchange(reply_, {}).has_notice;
+    case backend::kNotice:
+      reply_.has_notice = true;
       return false;
     case backend::kCommandComplete: {
       const std::string_view tag = consume_string(body).value_or("");

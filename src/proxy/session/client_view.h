@@ -26,6 +26,7 @@ class ClientView {
     /// Rows or the start of a COPY follow the last completion.
     bool has_statement_output = false;
     bool has_error = false;
+    bool has_notice = false;
     bool has_parse_complete = false;
     bool has_begin = false;
     /// It may have committed settings, which a partial reply does not report.
@@ -45,8 +46,8 @@ class ClientView {
   /// Records that the compute has reported the state changes of everything shown so far.
   void mark_state_reported() { reply_.has_parse_complete = reply_.has_state_change = false; }
 
-  /// Whether the transaction has shown no result: only descriptions, and the completion of statements such
-  /// as BEGIN and SET. True outside a transaction.
+  /// Whether the transaction has shown no result: only descriptions, the completion of statements such
+  /// as BEGIN and SET, and notices of the current request. True outside a transaction.
   [[nodiscard]] bool is_repeatable() const { return is_repeatable_; }
   /// Expects the transaction's replies again. Requires is_repeatable.
   void start_repetition() { matched_bytes_ = matched_request_count_ = 0; }
@@ -58,6 +59,16 @@ class ClientView {
   /// Whether the replies that a repetition must match end with a ReadyForQuery.
   [[nodiscard]] bool has_shown_only_whole_replies() const {
     return shown_request_count_ > 0 && reply_.completion_count == 0 && !reply_.is_inside_result;
+  }
+  /// Returns the shown part of the current reply if it is repeatable and has a notice, or else an empty
+  /// string. A notice can carry data, so the compute must match these bytes before the repetition has an
+  /// effect.
+  [[nodiscard]] std::string_view get_reply_with_notice() const {
+    return reply_.has_notice ? std::string_view(shown_replies_).substr(reply_offset_) : "";
+  }
+  /// Whether the repetition has reached those bytes, and has not yet matched them.
+  [[nodiscard]] bool is_repeating_notice() const {
+    return reply_.has_notice && is_repeating() && get_repeating_request_count() == 0;
   }
   void forbid_repetition();
   /// Call it after the messages that the client receives together. A Bind takes its portal's snapshot, so it
@@ -87,6 +98,8 @@ class ClientView {
   PartialReply reply_;
   /// The transaction's messages while it is repeatable.
   std::string shown_replies_;
+  /// Where the current reply starts in them.
+  size_t reply_offset_ = 0;
   size_t matched_bytes_ = 0;
   size_t shown_request_count_ = 0;
   size_t matched_request_count_ = 0;

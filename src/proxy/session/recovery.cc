@@ -213,12 +213,14 @@ void ClientSession::continue_without_effects() {
   requests_.rewind();
 }
 
-/// Only requests that the client has replies to were sent, so the transaction is lost like any other.
+/// The requests that were sent can have no effect, so the transaction is lost like any other.
 void ClientSession::abandon_repetition() {
+  const bool has_reached_current_request = view_.is_repeating_notice();
   output_.send_close();
   detach();
   view_.forbid_repetition();
   state_.restore_pending_changes();
+  if (has_reached_current_request) return continue_without_effects();
   state_.apply_pending_changes();
   requests_.remove_requests_below(answered_offset_);
   has_unreported_rollback_ = true;

@@ -444,6 +444,44 @@ TEST_F(RecoveryTest, DescribedStatementOutlastsAnyNumberOfCrashes) {
   }
 }
 
+TEST_F(RecoveryTest, RequestIsRepeatedAfterANotice) {
+  run_request("Q:begin", "C:BEGIN Z:T");
+  run_request("B D E S", "2 T N:a");
+  crash_compute();
+  EXPECT_EQ(move_session(), "Q:begin");
+  EXPECT_EQ(decode_words(session_.get_shown_reply()), "2 T N:a");
+  EXPECT_EQ(deliver_reply("C:BEGIN Z:T"), "");
+  EXPECT_EQ(read_compute(), "B D E S");
+  EXPECT_EQ(deliver_reply("2 T N:a N:b D C Z:T"), "N:b D C Z:T");
+}
+
+TEST_F(RecoveryTest, RepetitionWithAnotherNoticeFails) {
+  for (const std::string reply : {"T N:b", "N:a", "T C Z:I", "T E:57014 Z:I"}) {
+    run_request("Q:write", "T N:a");
+    crash_compute();
+    EXPECT_EQ(move_session(), "Q:write");
+    EXPECT_EQ(deliver_reply(reply), "E:40001 Z:I");
+    attach();
+    send_open_reply();
+    EXPECT_EQ(session_.get_shown_reply(), "");
+  }
+}
+
+TEST_F(RecoveryTest, RepetitionOfANoticeCanBeCanceled) {
+  run_request("Q:write", "N:a");
+  crash_compute();
+  move_session();
+  session_.handle_cancel_request();
+  EXPECT_THAT(cancelled_indexes_, ElementsAre(0));
+}
+
+TEST_F(RecoveryTest, NoticeOfAnAnsweredRequestPreventsRepetition) {
+  run_request("Q:begin", "N:a C:BEGIN Z:T");
+  send_request("Q:update");
+  crash_compute();
+  EXPECT_EQ(move_session(), kFailTransaction);
+}
+
 TEST_F(RecoveryTest, CommitThatHasShownANoticeEndsItsTransaction) {
   show_result_in_transaction();
   run_request("Q:commit", "N");

@@ -227,8 +227,8 @@ void ClientSession::forward_message(std::string_view message) {
 
 bool ClientSession::accept_match(ClientView::Match match) {
   if (match != ClientView::Match::kDifferent) return match == ClientView::Match::kNew;
-  if (phase_ == Phase::kAttached && view_.has_shown_only_whole_replies() && requests_.can_rewind() &&
-      !is_interruption_confirmed_) {
+  if (phase_ == Phase::kAttached && (view_.has_shown_only_whole_replies() || view_.is_repeating_notice()) &&
+      requests_.can_rewind() && !is_interruption_confirmed_) {
     is_interrupted_ = has_repetition_failed_ = true;
   } else {
     terminate(
