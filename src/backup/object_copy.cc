@@ -114,12 +114,20 @@ StatusOr<bool> ObjectCopier::copy_objects(ListedObjects objects) {
   RETURN_IF_ERROR(erase_stored_objects(*target, objects));
   // The newest layers go first, because compaction replaces them soonest.
   const std::vector<ListedObjects::value_type> missing_objects(objects.rbegin(), objects.rend());
-  return copy_until_deadline(*this, missing_objects.size(), [&](size_t index) -> StatusOr<size_t> {
-    ASSIGN_OR_RETURN(const std::string content,
-                     read_verified_object(*source, missing_objects[index], verify_layer));
-    RETURN_IF_ERROR(target->put(missing_objects[index].first, content));
-    return content.size();
-  });
+  std::vector<Status> read_results(missing_objects.size());
+  const auto copy_object = [&](size_t index) -> StatusOr<size_t> {
+    const StatusOr<std::string> content = read_verified_object(*source, missing_objects[index], verify_layer);
+    const Status& status = read_results[index] = content.status();
+    if (defers_damage && (absl::IsDataLoss(status) || absl::IsNotFound(status))) return 0;
+    RETURN_IF_ERROR(status);
+    RETURN_IF_ERROR(target->put(missing_objects[index].first, *content));
+    return content->size();
+  };
+  ASSIGN_OR_RETURN(const bool is_complete, copy_until_deadline(*this, missing_objects.size(), copy_object));
+  std::erase(read_results, OkStatus());
+  if (!is_complete || read_results.empty()) return is_complete;
+  return make_error(StatusCode::kDataLoss, "{} objects are damaged or missing, such as: {}",
+                    read_results.size(), read_results.front());
 }
 
 StatusOr<bool> ObjectCopier::copy_wal(TimelineId timeline, Lsn lsn) {

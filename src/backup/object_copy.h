@@ -38,6 +38,8 @@ struct ObjectCopier {
   TimePoint deadline = TimePoint::max();
   /// No WAL beyond this position is copied.
   Lsn max_lsn{UINT64_MAX};
+  /// Makes copy_objects copy all others before it returns DataLoss for a damaged or missing object.
+  bool defers_damage = false;
   std::atomic<uint64_t> copied_bytes = 0;
 };
 

@@ -169,7 +169,8 @@ Status restore_backup(ClusterClient& cluster, const Options& options) {
              "the tenants accept connections, and need the second bucket until their data is copied\n");
   if (options.skips_wait) return OkStatus();
   ASSIGN_OR_RETURN(
-      const auto status, wait_for_status(cluster, "restorations", [](const BackupReport& current) {
+      const auto status, wait_for_status(cluster, "restorations", [](const BackupReport& current) -> size_t {
+        if (current.is_restoration_stopped()) return 0;
         return std::max<size_t>(current.restoration_count(), current.restoration_error().empty() ? 0 : 1);
       }));
   if (!status.restoration_error().empty()) return absl::UnavailableError(status.restoration_error());

@@ -131,7 +131,11 @@ Task<StatusOr<proto::BackupReport>> BackupService::get_status(proto::GetBackupSt
   }
   proto::BackupReport report = continuous_backup_ ? continuous_backup_->make_report() : proto::BackupReport();
   report.set_restoration_count(jobs.ok() ? jobs->restorations.size() : running_restoration_ids_.size());
-  if (report.restoration_count() > 0) report.set_restoration_error(std::string(restoration_error_.message()));
+  if (report.restoration_count() > 0 && !restoration_errors_.empty()) {
+    const Status& error = restoration_errors_.begin()->second;
+    report.set_restoration_error(std::string(error.message()));
+    report.set_is_restoration_stopped(absl::IsDataLoss(error) && running_restoration_ids_.empty());
+  }
   if (!jobs.ok()) report.set_restoration_error(std::string(jobs.status().message()));
   report.set_time_us(get_unix_time_us());
   co_return report;
@@ -139,6 +143,7 @@ Task<StatusOr<proto::BackupReport>> BackupService::get_status(proto::GetBackupSt
 
 Task<StatusOr<proto::Empty>> BackupService::reload_jobs(proto::ReloadBackupJobsRequest /*request*/) {
   reload_time_ = {};
+  restoration_errors_.clear();
   if (election_.is_leader()) CO_RETURN_IF_ERROR(co_await start_stored_jobs());
   co_return proto::Empty();
 }
@@ -151,6 +156,7 @@ Task<> BackupService::run_jobs() {
           (cluster_.node.catalog->is_current() || (co_await read_status_of_other_controller()).ok()))
         stop_continuous_backup();
       reload_time_ = {};
+      restoration_errors_.clear();
     } else if (Clock::now() >= reload_time_) {
       reload_time_ = Clock::now() + kReloadInterval;
       const Status status = co_await start_stored_jobs();
@@ -182,9 +188,14 @@ void BackupService::stop_continuous_backup() {
 Task<> BackupService::run_restoration(proto::BackupJob job) {
   const Status status = co_await finish_restoration(&cluster_, job);
   running_restoration_ids_.erase(job.id());
-  if (std::exchange(restoration_error_, status).ok() && !status.ok())
+  if (status.ok()) {
+    restoration_errors_.erase(job.id());
+    co_return;
+  }
+  if (std::exchange(restoration_errors_[job.id()], status).code() != status.code())
     spdlog::warn("cannot copy restored objects: {}", status);
-  if (!status.ok()) reload_time_ = std::min(reload_time_, Clock::now() + kRetryDelay);
+  // Damage lasts until an operator acts, which the periodic reload notices.
+  if (!absl::IsDataLoss(status)) reload_time_ = std::min(reload_time_, Clock::now() + kRetryDelay);
 }
 
 void BackupService::collect_metrics(metrics::Snapshot& snapshot) const {

@@ -38,7 +38,8 @@ class BackupService {
   Status reload_error_;
   std::shared_ptr<ContinuousBackup> continuous_backup_;
   std::set<uint64_t> running_restoration_ids_;
-  Status restoration_error_;
+  /// By job id.
+  std::map<uint64_t, Status> restoration_errors_;
 };
 
 }  // namespace baton::controller

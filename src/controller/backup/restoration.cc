@@ -57,10 +57,11 @@ std::set<uint64_t> list_active_timelines(const proto::CatalogSnapshot& catalog) 
 
 Status check_is_active(const TenantRecord& record, const std::set<uint64_t>& active_timelines) {
   if (active_timelines.contains(record.timeline())) return OkStatus();
-  return make_error(StatusCode::kFailedPrecondition,
-                    "this cluster has deleted its earlier restoration. Run `baton tenant undelete {0}`, or "
-                    "`baton tenant delete {0} --purge`, which destroys every commit that it has made in this cluster",
-                    record.name());
+  return make_error(
+      StatusCode::kFailedPrecondition,
+      "this cluster has deleted its earlier restoration. Run `baton tenant undelete {0}`, or "
+      "`baton tenant delete {0} --purge`, which destroys every commit that it has made in this cluster",
+      record.name());
 }
 
 /// Fails if the backup has commits of the `present` timelines that an earlier restoration did not get.
@@ -331,10 +332,22 @@ Task<Status> finish_restoration(Cluster* cluster, proto::BackupJob job) {
       request.set_shard_index(index);
     }
   }
-  for (const Status& status :
-       co_await run_for_each(requests.size(), kConcurrentTimelineCount,
-                             [&](size_t index) { return restore_part(cluster, requests[index]); }))
-    CO_RETURN_IF_ERROR(status);
+  const std::vector<Status> results =
+      co_await run_for_each(requests.size(), kConcurrentTimelineCount,
+                            [&](size_t index) { return restore_part(cluster, requests[index]); });
+  for (const Status& status : results) {
+    if (!absl::IsDataLoss(status) && !absl::IsNotFound(status)) CO_RETURN_IF_ERROR(status);
+  }
+  CO_ASSIGN_OR_RETURN(const auto catalog, co_await cluster->call_etcd(&catalog::read_catalog_with_deletions));
+  const std::set<uint64_t> required_timelines = backup::list_known_timelines(backup::list_histories(catalog));
+  for (size_t index = 0; index < results.size(); ++index) {
+    const TenantRecord& record = requests[index].entry().record();
+    if (results[index].ok() || !required_timelines.contains(record.timeline())) continue;
+    co_return make_error(StatusCode::kDataLoss,
+                         "the backup of tenant {} is damaged: {}. The restoration ends once you repair the "
+                         "object or purge the tenant",
+                         record.name(), results[index]);
+  }
   co_return co_await call_bucket([&] {
     RETURN_IF_ERROR(cluster->node.object_store->remove({backup::get_restoration_key(job)}));
     return add_context(bucket.root->remove({pin_key}),

@@ -10,6 +10,7 @@ namespace baton::controller {
 Task<StatusOr<proto::BackupReport>> restore_backup(Cluster* cluster, proto::RestoreBackupRequest request);
 
 /// Has page servers copy the job's remaining objects into the cluster's own bucket, and then removes the job.
+/// Returns DataLoss if only damaged or missing objects remain, of a tenant that is not purged.
 Task<Status> finish_restoration(Cluster* cluster, proto::BackupJob job);
 
 }  // namespace baton::controller

@@ -108,6 +108,7 @@ StatusOr<bool> restore_part(const node::Node& node, const proto::RestoreObjectsR
   const proto::BackupEntry& entry = request.entry();
   ObjectCopier copier = make_copier(bucket.objects, node.object_store);
   copier.max_lsn = Lsn(entry.copy().end_lsn());
+  copier.defers_damage = true;
   if (request.part() == proto::RestoreObjectsRequest::METADATA)
     return restore_metadata(bucket, entry, copier);
   if (request.part() == proto::RestoreObjectsRequest::OLD_WAL)

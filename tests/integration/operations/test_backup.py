@@ -160,6 +160,53 @@ def test_damage_on_either_side_is_reported_and_affects_no_other_tenant(cluster, 
     assert {name: get_digest(cluster, name) for name in expected_digests} == expected_digests
 
 
+def test_restoration_copies_the_intact_layers_and_stops_at_a_damaged_one(cluster, bucket):
+    def restore_backup():
+        return bucket.run_backup(cluster, "restore", "--accept-data-loss", check=False)
+
+    def list_layers(site, name):
+        return {
+            key[key.index(timelines[name]) :]: key for key in list_objects(site, f"{timelines[name]}/shard-0-1/layer-")
+        }
+
+    client, timelines = make_s3_client(bucket), {}
+    for name in ("repaired", "purged"):
+        cluster.create_tenant(name)
+        timelines[name] = get_timeline(cluster, name)
+        create_items(cluster, name, 100)
+        cluster.run("tenant", "flush", name)
+    expected_digest = get_digest(cluster, "repaired")
+    for _ in range(6):
+        cluster.query("CREATE TABLE filler AS TABLE item; DROP TABLE filler", name="purged")
+        cluster.run("tenant", "flush", "purged")
+    for name in timelines:
+        cluster.run("tenant", "delete", name)
+    wait_until(
+        lambda: sum(entry["is_final"] for entry in bucket.read_report(cluster, "create")["timelines"]) == 2,
+        "final copies",
+    )
+    damaged_keys = {name: max(list_layers(bucket, name).values()) for name in timelines}
+    content = client.get_object(Bucket="baton", Key=damaged_keys["repaired"])["Body"].read()
+    client.put_object(Bucket="baton", Key=damaged_keys["repaired"], Body=content[:-1])
+    client.delete_object(Bucket="baton", Key=damaged_keys["purged"])
+    destroy_site(cluster)
+    start_empty_site(cluster)
+
+    start_time = time.monotonic()
+    assert "is damaged: " in restore_backup().stderr and time.monotonic() < start_time + 30
+    assert list_layers(cluster, "purged").keys() == list_layers(bucket, "purged").keys()
+    client.put_object(Bucket="baton", Key=damaged_keys["repaired"], Body=content)
+    assert "tenant purged is damaged" in restore_backup().stderr
+    cluster.run("tenant", "delete", "purged", "--purge")
+    cluster.run("tenant", "undelete", "repaired")
+    wait_until(
+        lambda: bucket.run_backup(cluster, "restore", "--tenant=repaired", check=False).returncode == 0,
+        "the end of the restoration",
+    )
+    bucket.run("blob", "fault", "--outage")
+    assert get_digest(cluster, "repaired") == expected_digest
+
+
 def test_deleted_tenant_moves_to_another_cluster_once_its_trial_copy_is_purged(cluster, bucket):
     cluster.create_tenant("depot")
     bucket.run_backup(cluster, "create")
