@@ -2,6 +2,7 @@
 
 #include "cli/commands.h"
 #include "cli/tenant_access.h"
+#include "importer/checksums.h"
 #include "importer/contents.h"
 #include "importer/extensions.h"
 #include "importer/schema.h"
@@ -23,12 +24,13 @@ struct CutoverOptions {
   bool is_check_only = false;
 };
 
-/// Returns a query for the source, whose result is a statement that reproduces its sequence values.
+/// Returns a query for the source, whose result is a statement that reproduces its sequence values. An
+/// unreadable sequence is an obstacle, unless an extension keeps it out of dumps.
 constexpr const char* kSequenceQuery = R"(
   SELECT format($$SELECT 'DO ' || quote_literal('BEGIN ' || array_to_string(ARRAY[%s]::text[], ' ') || ' END')$$,
     string_agg(format($$(SELECT format('PERFORM setval(%%L, %%s, %%L);', %L, last_value, is_called) FROM %1$s)$$,
                       oid::regclass), ', '))
-  FROM pg_class WHERE relkind = 'S' AND relpersistence <> 't')";
+  FROM pg_class WHERE relkind = 'S' AND relpersistence <> 't' AND has_table_privilege(oid, 'SELECT'))";
 
 /// Without its slot, the subscription is dropped in the same transaction, and without a connection.
 constexpr std::string_view kDropSubscription = R"(
@@ -37,10 +39,10 @@ constexpr std::string_view kDropSubscription = R"(
   END IF; END $$)";
 
 /// An apply worker ignores default_transaction_read_only and CONNECTION LIMIT.
-Status check_no_subscriptions(const std::string& source_url) {
+Status check_no_subscriptions(const SourceDatabase& source_database) {
   ASSIGN_OR_RETURN(
       const std::string names,
-      run_query(source_url,
+      run_query(source_database,
                 "SELECT string_agg(quote_ident(subname), ', ') FROM pg_subscription JOIN "
                 "pg_database d ON subdbid = d.oid WHERE subenabled AND datname = current_database()"));
   if (names.empty()) return OkStatus();
@@ -58,7 +60,14 @@ Status clean_up_source(const ImportStream& stream, const WriteBlock& block) {
 /// For a tenant without the subscription. Succeeds only if an earlier cutover has dropped that, and the
 /// source is still blocked.
 Status finish_killed_cutover(const ImportStream& stream, const CutoverOptions& options) {
-  const WriteBlock block(stream.source_url);
+  const StatusOr<WriteBlock> created_block = WriteBlock::create(stream.source_database);
+  RETURN_IF_ERROR(add_context(
+      created_block.status(),
+      fmt::format(
+          "tenant {} follows no source. If its cutover was killed after \"has all data\", only drop the slot "
+          "{} from another database of the source's server",
+          options.name, stream.slot_name)));
+  const WriteBlock& block = *created_block;
   ASSIGN_OR_RETURN(const bool is_committed, block.is_committed(stream.slot_name));
   if (!is_committed) {
     return make_error(
@@ -85,24 +94,29 @@ Status check_no_later_commits(const ImportStream& stream, const std::string& exp
 }
 
 Status copy_final_state(const ImportStream& stream, const WriteBlock& block, SchemaComparison& comparison,
-                        Duration timeout) {
+                        const RoleMap& role_map, bool compares_all_tables, Duration timeout) {
   const TimePoint deadline = Clock::now() + timeout;
   RETURN_IF_ERROR(block.begin(deadline));
-  RETURN_IF_ERROR(check_no_subscriptions(stream.source_url));
+  RETURN_IF_ERROR(check_no_subscriptions(stream.source_database));
   RETURN_IF_ERROR(stream.wait_for_commits(deadline));
   ASSIGN_OR_RETURN(const std::string applied_lsn, stream.read_applied_lsn());
   RETURN_IF_ERROR(comparison.check_schemas());
-  RETURN_IF_ERROR(check_rewritten_tables(stream));
-  ASSIGN_OR_RETURN(const bool has_tokens, has_token_table(stream.source_url));
-  if (has_tokens) RETURN_IF_ERROR(copy_tokens(stream.source_url, /*snapshot_name=*/"", stream.tenant_url));
-  ASSIGN_OR_RETURN(const std::string query, run_query(stream.source_url, kSequenceQuery));
-  ASSIGN_OR_RETURN(const std::string statement, run_query(stream.source_url, query));
+  RETURN_IF_ERROR(compare_idle_tables(stream, compares_all_tables));
+  ASSIGN_OR_RETURN(const auto table_names,
+                   list_unpublished_extension_tables(stream.source_database, stream.slot_name));
+  RETURN_IF_ERROR(copy_extension_tables(stream.source_database, stream.tenant_url, table_names));
+  ASSIGN_OR_RETURN(const bool has_tokens, has_token_table(stream.source_database));
+  if (has_tokens)
+    RETURN_IF_ERROR(copy_tokens(stream.source_database, /*snapshot_name=*/"", stream.tenant_url));
+  ASSIGN_OR_RETURN(const std::string query, run_query(stream.source_database, kSequenceQuery));
+  ASSIGN_OR_RETURN(const std::string statement, run_query(stream.source_database, query));
   RETURN_IF_ERROR(add_context(run_query(stream.tenant_url, statement).status(), "cannot copy the sequences"));
-  RETURN_IF_ERROR(rename_job_database(stream.source_url, stream.tenant_url));
+  RETURN_IF_ERROR(adapt_jobs(stream.source_database, stream.tenant_url, role_map));
   // A materialized view can read a sequence.
-  ASSIGN_OR_RETURN(const std::string view_names, read_populated_views(stream.source_url));
-  ASSIGN_OR_RETURN(const std::string refresh_url, make_refresh_url(stream.tenant_url, stream.source_url));
-  RETURN_IF_ERROR(clear_unpopulated_views(stream.source_url, stream.tenant_url));
+  ASSIGN_OR_RETURN(const std::string view_names, read_populated_views(stream.source_database));
+  ASSIGN_OR_RETURN(const std::string refresh_url,
+                   make_refresh_url(stream.tenant_url, stream.source_database));
+  RETURN_IF_ERROR(clear_unpopulated_views(stream.source_database, stream.tenant_url));
   RETURN_IF_ERROR(refresh_materialized_views(refresh_url, view_names));
   return check_no_later_commits(stream, applied_lsn, Clock::now() + timeout);
 }
@@ -120,30 +134,44 @@ Status cut_over(ClusterClient& cluster, const CutoverOptions& options) {
   ASSIGN_OR_RETURN(const Duration timeout, parse_duration(options.timeout));
   ASSIGN_OR_RETURN(const auto tenant, cluster.find_tenant(options.name));
   ASSIGN_OR_RETURN(const std::string tenant_url, make_import_url(cluster, tenant));
-  const ImportStream stream = {options.source_url, tenant_url,
+  const ImportStream stream = {SourceDatabase(options.source_url), tenant_url,
                                make_import_slot_name(TimelineId(tenant.timeline()))};
   ASSIGN_OR_RETURN(const std::string subscribed_slot_name,
                    run_query(tenant_url, "SELECT subslotname FROM pg_subscription WHERE subname = $1",
                              {kImportSubscription}));
   if (subscribed_slot_name != stream.slot_name) return finish_killed_cutover(stream, options);
+  StatusOr<WriteBlock> created_block = WriteBlock::create(stream.source_database);
+  RETURN_IF_ERROR(
+      add_context(created_block.status(),
+                  "cannot use the source (if a killed cutover has closed it, run the statements that it "
+                  "printed in another database, such as template1)"));
+  WriteBlock& block = *created_block;
   RETURN_IF_ERROR(stream.check_source());
-  ASSIGN_OR_RETURN(CatalogReader reader, CatalogReader::create(stream.source_url, tenant_url));
-  SchemaComparison comparison(stream, std::move(reader));
+  ASSIGN_OR_RETURN(const RoleMap role_map, stream.read_role_map());
+  ASSIGN_OR_RETURN(CatalogReader reader, CatalogReader::create(stream.source_database, tenant_url));
+  SchemaComparison comparison(stream, std::move(reader), role_map);
   RETURN_IF_ERROR(comparison.check_schemas());
-  RETURN_IF_ERROR(read_populated_views(stream.source_url).status());
-  if (!options.is_check_only) RETURN_IF_ERROR(check_no_subscriptions(stream.source_url));
+  if (!options.is_check_only) RETURN_IF_ERROR(check_no_subscriptions(stream.source_database));
   RETURN_IF_ERROR(stream.wait_until_current(Clock::now() + timeout));
+  // A comparison during the write block does not wait for open transactions, and covers the last changes.
+  ASSIGN_OR_RETURN(const bool is_small, is_small_source(stream.source_database));
+  const bool compares_online = options.is_check_only || !is_small;
+  if (compares_online) {
+    RETURN_IF_ERROR(compare_tables_online(stream, timeout));
+    RETURN_IF_ERROR(stream.wait_until_current(Clock::now() + timeout));
+  }
   fmt::print(stderr, "tenant {} is current\n", options.name);
   if (options.is_check_only) return OkStatus();
 
-  const WriteBlock block(stream.source_url);
-  ASSIGN_OR_RETURN(const std::string undo_statements, block.read_undo_statements());
+  RETURN_IF_ERROR(block.prepare());
   fmt::print(stderr,
-             "stopping writes to the source; this would allow them again:\n  BEGIN READ WRITE; {}; COMMIT\n",
-             undo_statements);
+             "stopping writes to the source; in any database of its server, this would allow them again:\n"
+             "  BEGIN READ WRITE; {}; COMMIT\n",
+             block.get_undo_statements());
   const SignalGuard signal_guard;
   const TimePoint start_time = Clock::now();
-  Status status = run_interruptibly([&] { return copy_final_state(stream, block, comparison, timeout); });
+  Status status = run_interruptibly(
+      [&] { return copy_final_state(stream, block, comparison, role_map, !compares_online, timeout); });
   if (status.ok()) status = block.commit(stream.slot_name);
   if (!status.ok()) {
     const Status undo_status = block.undo();
@@ -173,7 +201,7 @@ void add_cutover_command(CLI::App& tenant, CommandLine& command_line) {
   command->add_option("--timeout", options->timeout, "Limits each wait for the tenant to catch up")
       ->type_name("DURATION")
       ->capture_default_str();
-  command->add_flag("--check", options->is_check_only, "Only compare the schemas and show the lag");
+  command->add_flag("--check", options->is_check_only, "Only compare the schemas and rows, and show the lag");
 }
 
 }  // namespace baton::cli

@@ -17,6 +17,7 @@
 #include "common/file.h"
 #include "importer/contents.h"
 #include "importer/extensions.h"
+#include "importer/obstacles.h"
 #include "importer/roles.h"
 #include "importer/stream.h"
 #include "importer/views.h"
@@ -35,6 +36,8 @@ struct ImportOptions {
   unsigned job_count = std::clamp(std::thread::hardware_concurrency(), 1U, 8U);
   bool ignores_locale = false;
   bool follows_source = false;
+  bool is_check_only = false;
+  std::vector<std::string> role_mappings;
   proto::TenantOptions tenant_options;
   uint32_t shard_count = 0;
 };
@@ -128,8 +131,8 @@ Status recreate_database(const std::string& url, const std::string& name, const 
 }
 
 /// A dump and a subscription pass money values as text, whose format and scale depend on lc_monetary.
-Status check_money_format(const std::string& source_url, const std::string& tenant_url) {
-  ASSIGN_OR_RETURN(const std::string user, run_query(source_url, R"(
+Status check_money_format(const SourceDatabase& source_database, const std::string& tenant_url) {
+  ASSIGN_OR_RETURN(const std::string user, run_query(source_database, R"(
     SELECT pg_describe_object(catalog, id, number) FROM (
       SELECT 'pg_class'::regclass, attrelid, attnum::int, atttypid FROM pg_attribute WHERE NOT attisdropped
       UNION ALL SELECT tableoid, oid, 0, typbasetype FROM pg_type
@@ -137,10 +140,10 @@ Status check_money_format(const std::string& source_url, const std::string& tena
     WHERE id >= 16384 AND type_id IN ('money'::regtype, 'money[]'::regtype) LIMIT 1)"));
   if (user.empty()) return OkStatus();
   const std::string sample_query = "SELECT concat_ws(' and ', 1234567.891::money, (-1)::money)";
-  ASSIGN_OR_RETURN(const std::string source_sample, run_query(source_url, sample_query));
+  ASSIGN_OR_RETURN(const std::string source_sample, run_query(source_database, sample_query));
   ASSIGN_OR_RETURN(const std::string tenant_sample, run_query(tenant_url, sample_query));
   if (source_sample == tenant_sample) return OkStatus();
-  ASSIGN_OR_RETURN(const std::string locale, run_query(source_url, "SHOW lc_monetary"));
+  ASSIGN_OR_RETURN(const std::string locale, run_query(source_database, "SHOW lc_monetary"));
   return make_error(StatusCode::kFailedPrecondition,
                     "{} has the type money, which the source writes as {} and the tenant as {}: install the "
                     "source's locale on the agents' machines, and pass --set lc_monetary={}",
@@ -180,16 +183,9 @@ Status restore_dump(const std::string& url, const std::string& refresh_url,
                                         "--use-list=" + list_path.string()});
 }
 
-StatusOr<ImportStream::Snapshot> export_snapshot(const std::string& source_url) {
-  ASSIGN_OR_RETURN(const Session session, open_session(source_url, kDumpApplicationName));
-  RETURN_IF_ERROR(run_statement(session.get(), std::string(kNoTimeoutsQuery)).status());
-  ASSIGN_OR_RETURN(const std::string name,
-                   run_query(session.get(), fmt::format("{}; SELECT pg_export_snapshot()", kBeginSnapshot)));
-  return ImportStream::Snapshot{session, name};
-}
-
 /// An empty `snapshot_name` lets pg_dump take a snapshot.
-Status dump_source(const std::string& source_url, const std::string& snapshot_name,
+Status dump_source(const SourceDatabase& source_database, const std::string& snapshot_name,
+                   const std::vector<std::string>& excluded_tables,
                    const std::filesystem::path& dump_directory, const std::string& jobs) {
   std::vector<std::string> arguments = {jobs,
                                         "--format=directory",
@@ -199,12 +195,13 @@ Status dump_source(const std::string& source_url, const std::string& snapshot_na
                                         "--exclude-extension=baton",
                                         "--file=" + dump_directory.string()};
   if (!snapshot_name.empty()) arguments.push_back("--snapshot=" + snapshot_name);
+  for (const std::string& name : excluded_tables) arguments.push_back("--exclude-table-data=" + name);
   // The hash of an enum value depends on its OID. pg_dump does not look for one in an array, range or record.
-  ASSIGN_OR_RETURN(const std::string hashes_containers, run_query(source_url, R"(
+  ASSIGN_OR_RETURN(const std::string hashes_containers, run_query(source_database, R"(
     SELECT EXISTS (SELECT FROM pg_partitioned_table JOIN pg_opclass c ON c.oid = ANY (partclass)
                      JOIN pg_type t ON opcintype = t.oid WHERE partstrat = 'h' AND typtype = 'p'))"));
   if (hashes_containers == "t") arguments.emplace_back("--load-via-partition-root");
-  return run_with_progress("pg_dump", source_url, std::move(arguments));
+  return run_with_progress("pg_dump", source_database.get_url(), std::move(arguments));
 }
 
 /// The subscription computes generated columns with the database's settings, so this stores there those of
@@ -225,44 +222,77 @@ Status store_source_settings(const std::string& url, const std::string& refresh_
   return OkStatus();
 }
 
-/// With --follow, it sets `stream` before it creates anything in the source.
-Status copy_database(ClusterClient& cluster, const proto::TenantRecord& tenant, const ImportOptions& options,
-                     std::optional<ImportStream>& stream) {
-  RETURN_IF_ERROR(wait_until_serving(cluster, tenant));
-  ASSIGN_OR_RETURN(const std::string url, make_import_url(cluster, tenant));
+/// Gives the tenant the source's locale and roles. Fails with `obstacles` and those that only the tenant
+/// shows.
+StatusOr<RoleScripts> prepare_tenant(const ImportStream& stream, const std::string& tenant_name,
+                                     const ImportOptions& options, const RoleMap& role_map,
+                                     Obstacles obstacles) {
+  const SourceDatabase& source_database = stream.source_database;
+  const std::string& url = stream.tenant_url;
   // Even if this command is killed, no application gets a partial copy. No other role has a password.
   RETURN_IF_ERROR(run_query(url, fmt::format("ALTER ROLE {} NOLOGIN", kOwnerRole)).status());
-  RETURN_IF_ERROR(check_extensions(options.source_url, url));
-  RETURN_IF_ERROR(check_money_format(options.source_url, url));
-  ASSIGN_OR_RETURN(const std::string refresh_url, make_refresh_url(url, options.source_url));
-  ASSIGN_OR_RETURN(const std::string locale_clauses, run_query(options.source_url, kLocaleQuery));
-  ASSIGN_OR_RETURN(const RoleScripts role_scripts, read_role_scripts(options.source_url, tenant.name()));
+  obstacles.add_error(check_extensions(source_database, url));
+  obstacles.add_error(check_money_format(source_database, url));
+  obstacles.add_error(make_refresh_url(url, source_database).status());
+  if (options.follows_source) obstacles.add_error(stream.check_connection());
+  ASSIGN_OR_RETURN(const std::string locale_clauses, run_query(source_database, kLocaleQuery));
+  ASSIGN_OR_RETURN(RoleScripts role_scripts, read_role_scripts(source_database, tenant_name, role_map));
+  Status status;
   if (!locale_clauses.empty() && !options.ignores_locale)
-    RETURN_IF_ERROR(recreate_database(url, tenant.name(), locale_clauses));
-  RETURN_IF_ERROR(add_context(run_query(url, role_scripts.before_restore).status(), "cannot copy the roles"));
+    status = recreate_database(url, tenant_name, locale_clauses);
+  if (status.ok())
+    status = add_context(run_query(url, role_scripts.before_restore).status(), "cannot copy the roles");
+  obstacles.add_error(status);
+  RETURN_IF_ERROR(obstacles.get_status());
+  return role_scripts;
+}
 
+/// Restores the dump while the tenant's roles have the names that they have in it.
+Status restore_with_source_names(const ImportStream& stream, const std::string& refresh_url,
+                                 const RoleMap& role_map, const std::filesystem::path& dump_directory,
+                                 const std::string& jobs) {
+  const std::string user_parameter = "&user=" + role_map.get_temporary_name(kAdminRole);
+  const std::string url = stream.tenant_url + user_parameter;
+  ASSIGN_OR_RETURN(Session session, open_session(stream.tenant_url));
+  RETURN_IF_ERROR(role_map.assign_source_names(session.get()));
+  session.reset();
+  RETURN_IF_ERROR(restore_dump(url, refresh_url + user_parameter, dump_directory, jobs));
+  RETURN_IF_ERROR(copy_extension_owners(stream.source_database, url));
+  ASSIGN_OR_RETURN(session, open_session(url));
+  return role_map.assign_tenant_names(session.get());
+}
+
+/// Creates the slot and the subscription of `stream` only with --follow.
+Status copy_database(const ImportStream& stream, const proto::TenantRecord& tenant,
+                     const ImportOptions& options, const RoleMap& role_map, const RoleScripts& role_scripts) {
+  const SourceDatabase& source_database = stream.source_database;
+  const std::string& url = stream.tenant_url;
+  ASSIGN_OR_RETURN(const std::string size,
+                   run_query(source_database, "SELECT pg_size_pretty(pg_database_size(current_database()))"));
+  fmt::print(stderr, "importing {} into tenant {}\n", size, options.name);
+  ASSIGN_OR_RETURN(const std::string refresh_url, make_refresh_url(url, source_database));
   const std::filesystem::path dump_directory = std::filesystem::path(options.work_directory) /
                                                ("baton-import-" + encode_hex(generate_random_bytes(6)));
   const absl::Cleanup remove_dump = [&] { remove_tree(dump_directory).IgnoreError(); };
   const std::string jobs = fmt::format("--jobs={}", options.job_count);
-  ASSIGN_OR_RETURN(const bool has_function_columns, has_generated_function_columns(options.source_url));
-  ASSIGN_OR_RETURN(const bool has_tokens, has_token_table(options.source_url));
-  ImportStream::Snapshot snapshot;
+  ASSIGN_OR_RETURN(const bool has_function_columns, has_generated_function_columns(source_database));
+  ASSIGN_OR_RETURN(const bool has_tokens, has_token_table(source_database));
+  Snapshot snapshot;
   std::string table_versions;
   if (options.follows_source) {
-    ASSIGN_OR_RETURN(table_versions, read_table_versions(options.source_url));
-    stream = {options.source_url, url, make_import_slot_name(TimelineId(tenant.timeline()))};
-    fmt::print(stderr, "creating the slot and publication {} in the source\n", stream->slot_name);
-    ASSIGN_OR_RETURN(snapshot, stream->create_slot());
+    ASSIGN_OR_RETURN(table_versions, read_table_versions(source_database));
+    fmt::print(stderr, "creating the slot and publication {} in the source\n", stream.slot_name);
+    ASSIGN_OR_RETURN(snapshot, stream.create_slot());
   } else if (has_function_columns || has_tokens) {
-    ASSIGN_OR_RETURN(snapshot, export_snapshot(options.source_url));
+    ASSIGN_OR_RETURN(snapshot, export_snapshot(source_database.get_url()));
   }
-  ASSIGN_OR_RETURN(const std::string view_names, read_populated_views(options.source_url));
-  if (has_tokens) RETURN_IF_ERROR(copy_tokens(options.source_url, snapshot.name, url));
-  RETURN_IF_ERROR(dump_source(options.source_url, snapshot.name, dump_directory, jobs));
+  ASSIGN_OR_RETURN(const std::string view_names, read_populated_views(source_database));
+  if (has_tokens) RETURN_IF_ERROR(copy_tokens(source_database, snapshot.name, url));
+  ASSIGN_OR_RETURN(const auto filtered_tables, list_filtered_extension_tables(source_database));
+  RETURN_IF_ERROR(dump_source(source_database, snapshot.name, filtered_tables, dump_directory, jobs));
   std::vector<ContentDigest> generated_digests;
   if (has_function_columns) {
-    ASSIGN_OR_RETURN(generated_digests, read_generated_digests(options.source_url, snapshot.name));
+    ASSIGN_OR_RETURN(generated_digests, read_generated_digests(source_database, snapshot.name));
   }
   snapshot.connection.reset();
   // The restore records its dump as a source of missing tokens, although copy_tokens() has copied them.
@@ -273,71 +303,109 @@ Status copy_database(ClusterClient& cluster, const proto::TenantRecord& tenant, 
                      run_query(url, "SELECT quote_literal(ARRAY(SELECT token FROM " + source_rows + "))"));
     delete_new_sources = fmt::format("DELETE FROM {} AND token <> ALL ({})", source_rows, names);
   }
-  RETURN_IF_ERROR(restore_dump(url, refresh_url, dump_directory, jobs));
+  RETURN_IF_ERROR(restore_with_source_names(stream, refresh_url, role_map, dump_directory, jobs));
   if (has_tokens) RETURN_IF_ERROR(run_query(url, delete_new_sources).status());
-  RETURN_IF_ERROR(copy_extension_owners(options.source_url, url));
-  RETURN_IF_ERROR(rename_job_database(options.source_url, url));
+  RETURN_IF_ERROR(copy_extension_tables(source_database, url, filtered_tables));
+  RETURN_IF_ERROR(adapt_jobs(source_database, url, role_map));
   RETURN_IF_ERROR(check_generated_columns(url, generated_digests));
   RETURN_IF_ERROR(refresh_materialized_views(refresh_url, view_names));
   fmt::print(stderr, "analyzing\n");
   RETURN_IF_ERROR(run_query(url, "ANALYZE").status());
   for (const std::string& script : role_scripts.after_restore)
     RETURN_IF_ERROR(add_context(run_query(url, script).status(), "cannot copy privileges and settings"));
-  if (stream) {
+  if (options.follows_source) {
     // The copied settings apply to the subscription too.
-    RETURN_IF_ERROR(check_money_format(options.source_url, url));
+    RETURN_IF_ERROR(check_money_format(source_database, url));
     if (has_function_columns) RETURN_IF_ERROR(store_source_settings(url, refresh_url, tenant));
-    RETURN_IF_ERROR(stream->create_subscription(table_versions, role_scripts.is_default_role_limited));
+    RETURN_IF_ERROR(
+        stream.create_subscription(table_versions, role_scripts.is_default_role_limited, role_map));
   }
   return run_query(url, fmt::format("ALTER ROLE {} LOGIN", kOwnerRole)).status();
 }
 
-/// Creates the tenant and copies the database into it. After a failure or a signal, it removes what it
-/// created.
-Status create_copy(ClusterClient& cluster, const proto::CreateTenantRequest& creation,
-                   const ImportOptions& options, std::optional<ImportStream>& stream) {
-  const SignalGuard signal_guard;
-  ASSIGN_OR_RETURN(const auto tenant,
-                   cluster.call_role<proto::TenantRecord>("controller", creation, kControllerTimeout));
-  const Status status = run_interruptibly([&] { return copy_database(cluster, tenant, options, stream); });
-  if (status.ok()) {
-    if (!stream) print_job_hint(tenant);
-    return OkStatus();
-  }
+Status purge_tenant(ClusterClient& cluster, const proto::TenantRecord& tenant) {
   proto::DeleteTenantRequest deletion;
   deletion.set_name(tenant.name());
   deletion.set_expected_timeline(tenant.timeline());
   // A retained copy would hide an earlier deleted tenant of this name from `tenant undelete`.
   deletion.set_purges_history(true);
-  const Status deletion_status =
-      cluster.call_role<proto::Empty>("controller", deletion, kControllerTimeout).status();
-  const bool is_deleted = deletion_status.ok() || absl::IsNotFound(deletion_status);
-  if (stream && !stream->drop_slot().ok())
-    fmt::print(stderr, "drop the slot and publication {} in the source\n", stream->slot_name);
-  return add_context(status, is_deleted ? "nothing was imported" : "the tenant is incomplete; delete it");
+  const Status status = cluster.call_role<proto::Empty>("controller", deletion, kControllerTimeout).status();
+  return absl::IsNotFound(status) ? OkStatus() : status;
 }
 
-Status import_tenant(ClusterClient& cluster, const ImportOptions& options) {
-  RETURN_IF_ERROR(validate_tenant_name(options.name));
-  const auto size =
-      run_query(options.source_url, "SELECT pg_size_pretty(pg_database_size(current_database()))");
-  RETURN_IF_ERROR(add_context(size.status(), "cannot read the source database"));
-  RETURN_IF_ERROR(check_restorable(options.source_url));
+StatusOr<proto::TenantRecord> create_tenant(ClusterClient& cluster, const SourceDatabase& source_database,
+                                            const ImportOptions& options) {
   proto::CreateTenantRequest creation;
   creation.set_name(options.name);
   *creation.mutable_options() = options.tenant_options;
   creation.set_shard_count(options.shard_count);
-  RETURN_IF_ERROR(add_source_extensions(options.source_url, *creation.mutable_options()));
-  if (options.follows_source) {
-    RETURN_IF_ERROR(check_followable(options.source_url));
-    (*creation.mutable_options()->mutable_settings())["wal_level"] = "logical";
+  RETURN_IF_ERROR(add_source_extensions(source_database, *creation.mutable_options()));
+  if (options.follows_source) (*creation.mutable_options()->mutable_settings())["wal_level"] = "logical";
+  return cluster.call_role<proto::TenantRecord>("controller", creation, kControllerTimeout);
+}
+
+/// Creates the tenant and copies the database into it. After a failure, a signal or --check, it removes what
+/// it created.
+Status create_copy(ClusterClient& cluster, ImportStream& stream, const ImportOptions& options,
+                   const RoleMap& role_map, Obstacles obstacles) {
+  const SignalGuard signal_guard;
+  const StatusOr<proto::TenantRecord> tenant = create_tenant(cluster, stream.source_database, options);
+  if (!tenant.ok()) {
+    if (obstacles.get_status().ok()) return tenant.status();
+    obstacles.add_error(tenant.status());
+    return obstacles.get_status();
   }
-  fmt::print(stderr, "importing {} into tenant {}\n", *size, options.name);
-  std::optional<ImportStream> stream;
-  RETURN_IF_ERROR(create_copy(cluster, creation, options, stream));
-  if (!stream) return OkStatus();
+  stream.slot_name = make_import_slot_name(TimelineId(tenant->timeline()));
+  bool may_have_slot = false;
+  const Status status = run_interruptibly([&] {
+    RETURN_IF_ERROR(wait_until_serving(cluster, *tenant));
+    ASSIGN_OR_RETURN(stream.tenant_url, make_import_url(cluster, *tenant));
+    ASSIGN_OR_RETURN(const RoleScripts role_scripts,
+                     prepare_tenant(stream, tenant->name(), options, role_map, obstacles));
+    if (options.is_check_only) return OkStatus();
+    may_have_slot = options.follows_source;
+    return copy_database(stream, *tenant, options, role_map, role_scripts);
+  });
+  if (status.ok() && !options.is_check_only) {
+    if (!options.follows_source) print_job_hint(*tenant);
+    return OkStatus();
+  }
+  const Status purge_status = purge_tenant(cluster, *tenant);
+  if (may_have_slot && !stream.drop_slot().ok())
+    fmt::print(stderr, "drop the slot and publication {} in the source\n", stream.slot_name);
+  return add_context(status.ok() ? purge_status : status,
+                     purge_status.ok() ? "nothing was imported" : "the tenant is incomplete; delete it");
+}
+
+Status import_tenant(ClusterClient& cluster, const ImportOptions& options) {
+  RETURN_IF_ERROR(validate_tenant_name(options.name));
+  ASSIGN_OR_RETURN(RoleMap role_map, RoleMap::parse(options.role_mappings));
+  const SourceDatabase source_database(options.source_url);
+  RETURN_IF_ERROR(add_context(source_database.open_session().status(), "cannot read the source database"));
+  RETURN_IF_ERROR(avoid_escalation(source_database, role_map));
+  RETURN_IF_ERROR(role_map.check_names(source_database));
+  Obstacles obstacles;
+  obstacles.add_copy_obstacles(source_database, role_map);
+  if (options.follows_source) {
+    obstacles.add_follow_obstacles(source_database);
+    obstacles.add_slot_obstacles(source_database);
+  }
+  ASSIGN_OR_RETURN(const auto limitations,
+                   list_limitations(source_database, role_map, options.follows_source));
+  const auto print_limitations = [&] {
+    for (const std::string& limitation : limitations) fmt::print(stderr, "note: {}\n", limitation);
+  };
+  ImportStream stream{.source_database = source_database};
+  if (options.is_check_only) print_limitations();
+  RETURN_IF_ERROR(create_copy(cluster, stream, options, role_map, std::move(obstacles)));
+  if (options.is_check_only) {
+    fmt::print(stderr, "the source has no obstacle\n");
+    return OkStatus();
+  }
+  print_limitations();
+  if (!options.follows_source) return OkStatus();
   fmt::print(stderr, "the tenant follows the source until \"tenant cutover\", also if this command ends\n");
-  return stream->wait_until_current(TimePoint::max());
+  return stream.wait_until_current(TimePoint::max());
 }
 
 }  // namespace
@@ -356,6 +424,11 @@ void add_import_command(CLI::App& tenant, CommandLine& command_line) {
       ->check(CLI::ExistingDirectory)
       ->capture_default_str();
   command->add_flag("--follow", options->follows_source, "Apply the source's changes until tenant cutover");
+  command->add_flag("--check", options->is_check_only,
+                    "Only list the obstacles and what would not be copied");
+  command->add_option("--map-role", options->role_mappings, "Give a role of the source another name")
+      ->type_name("OLD=NEW")
+      ->allow_extra_args(false);
   add_creation_options(command, options->tenant_options, options->shard_count);
   command->add_flag("--ignore-locale", options->ignores_locale, "Use C.UTF-8 instead of the source's locale");
 }

@@ -32,6 +32,7 @@
 #include "compute/sql/allowed_extensions.h"
 #include "compute/sql/commit_visibility.h"
 #include "compute/sql/extension_privileges.h"
+#include "compute/sql/import_limit.h"
 #include "compute/sql/lost_transaction.h"
 #include "compute/sql/missing_tokens.h"
 #include "compute/sql/outcomes.h"
@@ -82,6 +83,7 @@ void init_compute() {
   init_positions();
   init_token_dumps();
   init_missing_tokens();
+  init_import_limit();
   init_full_disk_handling();
   init_storage();
   init_storage_quota();

@@ -143,6 +143,8 @@ void add_other_rules(CatalogRules& rules) {
   rules["pg_namespace"] = {.default_privileges = "acldefault('n', nspowner)"};
   rules["pg_language"] = {.default_privileges = "acldefault('l', lanowner)"};
   rules["pg_foreign_data_wrapper"] = {.default_privileges = "acldefault('F', fdwowner)"};
+  rules["pg_user_mapping"] = {
+      .readable_rows = "(SELECT umid AS oid, umuser, srvid AS umserver, umoptions FROM pg_user_mappings)"};
   rules["pg_foreign_server"] = {.default_privileges = "acldefault('S', srvowner)"};
 }
 

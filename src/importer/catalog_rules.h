@@ -11,6 +11,8 @@ namespace baton::importer {
 struct CatalogRule {
   /// The catalog is not imported, or the rule of another one covers it.
   bool is_ignored = false;
+  /// Replaces a catalog that only superusers can read.
+  std::string readable_rows;
   /// The object that a row describes. An empty `object_catalog` is the row's own.
   std::string object_catalog;
   std::string object_id = "entry.oid";

@@ -44,7 +44,7 @@ constexpr std::string_view kOmittedObjects = R"(
 constexpr std::string_view kObjectRows = R"(
   SELECT '{catalog}', (SELECT type || ' ' || identity FROM pg_identify_object({class}, {id}, {number})),
     '{object_catalog}', {id}, {values}
-  FROM {catalog} AS entry
+  FROM {rows} AS entry
     LEFT JOIN annotation ON (catalog, id, column_number) = ({class}, {id}, {number}) AND NOT {is_public}
   WHERE ({id} >= 16384 OR {is_public}) AND {condition}
     AND NOT EXISTS (SELECT FROM omitted WHERE (catalog, id) = ({class}, {id})))";
@@ -162,10 +162,11 @@ std::string normalize_identities(const char* text) {
 
 }  // namespace
 
-StatusOr<CatalogReader> CatalogReader::create(const std::string& source_url, const std::string& tenant_url) {
+StatusOr<CatalogReader> CatalogReader::create(const SourceDatabase& source_database,
+                                              const std::string& tenant_url) {
   constexpr size_t kMaxPropertyCount = 32;
   constexpr int kMaintainPrivilegeVersion = 170000;
-  ASSIGN_OR_RETURN(const Session source, open_session(source_url));
+  ASSIGN_OR_RETURN(const Session source, source_database.open_session());
   ASSIGN_OR_RETURN(const Session tenant, open_session(tenant_url));
   ASSIGN_OR_RETURN(const CatalogColumns catalogs, read_catalog_columns(source.get(), tenant.get()));
   CatalogReader reader;
@@ -192,9 +193,10 @@ StatusOr<CatalogReader> CatalogReader::create(const std::string& source_url, con
                          arg("id", rule.object_id), arg("number", rule.column_number),
                          arg("is_public", is_public), arguments...);
     };
-    object_queries.push_back(format_rows(kObjectRows, arg("object_catalog", object_catalog),
-                                         arg("condition", rule.condition),
-                                         arg("values", fmt::to_string(fmt::join(values, ", ")))));
+    object_queries.push_back(
+        format_rows(kObjectRows, arg("object_catalog", object_catalog), arg("condition", rule.condition),
+                    arg("rows", rule.readable_rows.empty() ? catalog : rule.readable_rows),
+                    arg("values", fmt::to_string(fmt::join(values, ", ")))));
     for (const CatalogColumn& column : columns) {
       if (column.type != "aclitem[]") continue;
       access_list_queries.push_back(format_rows(kAccessListRows, arg("column", column.name),

@@ -3,7 +3,7 @@
 #include <map>
 #include <string>
 
-#include "sql_client/session.h"
+#include "importer/source_database.h"
 
 namespace baton::importer {
 
@@ -29,7 +29,7 @@ using SchemaObjects = std::map<std::string, SchemaObject>;
 class CatalogReader {
  public:
   /// Reads which catalogs and columns both servers have.
-  static StatusOr<CatalogReader> create(const std::string& source_url, const std::string& tenant_url);
+  static StatusOr<CatalogReader> create(const SourceDatabase& source_database, const std::string& tenant_url);
 
   /// `session` has kDeparseSettings. Omits the privileges of the role `ignored_grantee`, which may be empty.
   StatusOr<SchemaObjects> read_objects(PGconn* session, const std::string& ignored_grantee) const;

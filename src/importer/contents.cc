@@ -19,7 +19,7 @@ constexpr std::string_view kGeneratedCalls = R"(
       AND NOT EXISTS (SELECT FROM pg_depend WHERE (classid, objid, deptype) = (c.tableoid, c.oid, 'e'))))";
 
 /// Follows kGeneratedCalls. Returns rows of a description, a table and a list of columns, as does
-/// kRewrittenTablesQuery.
+/// kComparedTablesQuery.
 constexpr std::string_view kGeneratedColumnsQuery = R"(
   SELECT DISTINCT pg_describe_object('pg_class'::regclass, table_id, column_number), table_id::regclass,
     quote_ident(column_name)
@@ -51,16 +51,19 @@ constexpr std::string_view kTableVersions = R"(,
           FROM dependency GROUP BY table_id) AS combined(table_id, all_row_versions)
       JOIN pg_class c ON table_id = c.oid JOIN pg_namespace n ON relnamespace = n.oid))";
 
-/// Follows kTableVersions. $1 is the result of read_table_versions, and $2 the publication. A generated
-/// column that calls only functions of PostgreSQL follows from the other columns, the version and the locale.
-constexpr std::string_view kRewrittenTablesQuery = R"(
+/// Follows kTableVersions. $1 is the result of read_table_versions, $2 the publication, and $3 selects all
+/// tables. A generated column that calls only functions of PostgreSQL follows from the other columns, the
+/// version and the locale.
+constexpr std::string_view kComparedTablesQuery = R"(
   SELECT format('table %s', id::regclass), id::regclass, (
     SELECT string_agg(quote_ident(attname), ', ') FROM pg_attribute a
     WHERE attrelid = id AND attnum > 0 AND NOT attisdropped AND (coalesce(to_jsonb(a) ->> 'attgenerated', '') = ''
       OR (attrelid, attnum) IN (SELECT table_id, column_number FROM generated_call)))
   FROM table_version
-  WHERE (version IN (SELECT unnest($1::text[]))) IS NOT TRUE
-    AND id IN (SELECT format('%I.%I', schemaname, tablename)::regclass FROM pg_publication_tables WHERE pubname = $2))";
+  WHERE ((version IN (SELECT unnest($1::text[]))) IS NOT TRUE OR $3::bool AND id NOT IN (
+      SELECT objid FROM pg_depend WHERE (classid, deptype) = ('pg_class'::regclass, 'e')))
+    AND id IN (SELECT format('%I.%I', schemaname, tablename)::regclass FROM pg_publication_tables WHERE pubname = $2)
+  ORDER BY (SELECT relpages FROM pg_class WHERE oid = id) DESC, id)";
 
 /// Returns the next rows after the token $1 as an array, and their last token.
 constexpr const char* kTokenBatchQuery = R"(
@@ -70,23 +73,21 @@ constexpr const char* kTokenBatchQuery = R"(
 /// The two databases can have different encodings. PostgreSQL 12 changed the text of exact floating-point
 /// values.
 constexpr std::string_view kDigestQuery = R"(
-  SET extra_float_digits = {};
+  SET extra_float_digits = {}; SET row_security = off;
   SELECT concat(count(*), ' ', sum(('x' || left(md5(convert_to(ROW({})::text,
     CASE getdatabaseencoding() WHEN 'SQL_ASCII' THEN 'SQL_ASCII' ELSE 'UTF8' END)), 15))::bit(60)::bigint))
   FROM ONLY {})";
 constexpr int kExactFloatsVersion = 120000;
 
-/// An empty `snapshot_name` takes a new snapshot.
-StatusOr<Session> open_snapshot_session(const std::string& url, const std::string& snapshot_name) {
-  ASSIGN_OR_RETURN(Session session, open_deparse_session(url));
-  std::string statements(kBeginSnapshot);
-  if (!snapshot_name.empty()) statements += fmt::format("; SET TRANSACTION SNAPSHOT '{}'", snapshot_name);
-  RETURN_IF_ERROR(run_statement(session.get(), statements).status());
+StatusOr<Session> open_snapshot_session(const SourceDatabase& source_database,
+                                        const std::string& snapshot_name) {
+  ASSIGN_OR_RETURN(Session session, open_deparse_session(source_database));
+  RETURN_IF_ERROR(begin_snapshot(session.get(), snapshot_name));
   return session;
 }
 
-StatusOr<std::vector<ContentDigest>> read_digests(PGconn* source, const std::string& columns_query,
-                                                  const std::vector<std::string>& parameters = {}) {
+StatusOr<std::vector<ContentDigest>> make_digest_queries(PGconn* source, const std::string& columns_query,
+                                                         const std::vector<std::string>& parameters = {}) {
   ASSIGN_OR_RETURN(const QueryResult rows, run_statement(source, columns_query, parameters));
   const int extra_float_digits = PQserverVersion(source) >= kExactFloatsVersion ? 3 : 0;
   std::vector<ContentDigest> digests;
@@ -96,7 +97,7 @@ StatusOr<std::vector<ContentDigest>> read_digests(PGconn* source, const std::str
     std::erase(digest.description, '"');
     digest.query = fmt::format(kDigestQuery, extra_float_digits, PQgetvalue(rows.get(), row, 2),
                                PQgetvalue(rows.get(), row, 1));
-    ASSIGN_OR_RETURN(digest.digest, run_query(source, digest.query));
+    digest.table_name = PQgetvalue(rows.get(), row, 1);
   }
   return digests;
 }
@@ -112,22 +113,6 @@ StatusOr<std::string> find_differences(const std::string& tenant_url,
     if (digest != expected.digest) descriptions.push_back(expected.description);
   }
   return fmt::to_string(fmt::join(descriptions, ", "));
-}
-
-Status check_tokens_are_readable(PGconn* source) {
-  ASSIGN_OR_RETURN(
-      const std::string role_name,
-      run_query(source,
-                "SELECT quote_ident(current_user) WHERE NOT has_table_privilege('baton.tokens', 'SELECT')"));
-  if (!role_name.empty()) {
-    return make_error(
-        StatusCode::kFailedPrecondition,
-        "the role {0} of --from cannot read the source's transaction tokens, without which a retried "
-        "transaction would commit twice: use the URL of `tenant url --admin`, or run "
-        "GRANT SELECT ON baton.tokens TO {0} in the source",
-        role_name);
-  }
-  return OkStatus();
 }
 
 Status insert_tokens(PGconn* source, PGconn* tenant) {
@@ -147,16 +132,27 @@ Status insert_tokens(PGconn* source, PGconn* tenant) {
 
 }  // namespace
 
-StatusOr<bool> has_generated_function_columns(const std::string& source_url) {
+Status begin_snapshot(PGconn* session, const std::string& snapshot_name) {
+  std::string statements(kBeginSnapshot);
+  if (!snapshot_name.empty()) statements += fmt::format("; SET TRANSACTION SNAPSHOT '{}'", snapshot_name);
+  return run_statement(session, statements).status();
+}
+
+StatusOr<bool> has_generated_function_columns(const SourceDatabase& source_database) {
   ASSIGN_OR_RETURN(const std::string first_description,
-                   run_query(source_url, fmt::format("{} {}", kGeneratedCalls, kGeneratedColumnsQuery)));
+                   run_query(source_database, fmt::format("{} {}", kGeneratedCalls, kGeneratedColumnsQuery)));
   return !first_description.empty();
 }
 
-StatusOr<std::vector<ContentDigest>> read_generated_digests(const std::string& source_url,
+StatusOr<std::vector<ContentDigest>> read_generated_digests(const SourceDatabase& source_database,
                                                             const std::string& snapshot_name) {
-  ASSIGN_OR_RETURN(const Session source, open_snapshot_session(source_url, snapshot_name));
-  return read_digests(source.get(), fmt::format("{} {}", kGeneratedCalls, kGeneratedColumnsQuery));
+  ASSIGN_OR_RETURN(const Session source, open_snapshot_session(source_database, snapshot_name));
+  ASSIGN_OR_RETURN(auto digests, make_digest_queries(source.get(), fmt::format("{} {}", kGeneratedCalls,
+                                                                               kGeneratedColumnsQuery)));
+  for (ContentDigest& digest : digests) {
+    ASSIGN_OR_RETURN(digest.digest, run_query(source.get(), digest.query));
+  }
+  return digests;
 }
 
 Status check_generated_columns(const std::string& tenant_url, const std::vector<ContentDigest>& digests) {
@@ -170,46 +166,55 @@ Status check_generated_columns(const std::string& tenant_url, const std::vector<
       descriptions);
 }
 
-StatusOr<std::string> read_table_versions(const std::string& source_url) {
-  return run_query(source_url,
+StatusOr<std::string> read_table_versions(const SourceDatabase& source_database) {
+  return run_query(source_database,
                    fmt::format("{} {} SELECT ARRAY(SELECT version FROM table_version WHERE version NOTNULL)",
                                kGeneratedCalls, kTableVersions));
 }
 
-Status check_rewritten_tables(const ImportStream& stream) {
+StatusOr<std::vector<ContentDigest>> list_compared_tables(const ImportStream& stream,
+                                                          bool includes_all_tables) {
   ASSIGN_OR_RETURN(const std::string table_versions, stream.read_initial_table_versions());
-  ASSIGN_OR_RETURN(const Session source, open_deparse_session(stream.source_url));
-  ASSIGN_OR_RETURN(const auto digests, read_digests(source.get(),
-                                                    fmt::format("{} {} {}", kGeneratedCalls, kTableVersions,
-                                                                kRewrittenTablesQuery),
-                                                    {table_versions, stream.slot_name}));
-  ASSIGN_OR_RETURN(const std::string descriptions, find_differences(stream.tenant_url, digests));
-  if (descriptions.empty()) return OkStatus();
-  return make_error(
-      StatusCode::kFailedPrecondition,
-      "a schema change in the source, or the function of a generated column, has given these tables other "
-      "rows than the tenant has: {}. Make the same change in the tenant, replicate the rows with an UPDATE "
-      "in "
-      "the source, or import the database again",
-      descriptions);
+  ASSIGN_OR_RETURN(const Session source, open_deparse_session(stream.source_database));
+  return make_digest_queries(source.get(),
+                             fmt::format("{} {} {}", kGeneratedCalls, kTableVersions, kComparedTablesQuery),
+                             {table_versions, stream.slot_name, includes_all_tables ? "true" : "false"});
 }
 
-StatusOr<bool> has_token_table(const std::string& source_url) {
+StatusOr<bool> has_token_table(const SourceDatabase& source_database) {
   ASSIGN_OR_RETURN(const std::string name,
-                   run_query(source_url, "SELECT extname FROM pg_extension WHERE extname = 'baton'"));
+                   run_query(source_database, "SELECT extname FROM pg_extension WHERE extname = 'baton'"));
   return !name.empty();
 }
 
-Status copy_tokens(const std::string& source_url, const std::string& snapshot_name,
+Status check_tokens_are_readable(const SourceDatabase& source_database) {
+  ASSIGN_OR_RETURN(const bool has_tokens, has_token_table(source_database));
+  if (!has_tokens) return OkStatus();
+  ASSIGN_OR_RETURN(
+      const std::string role_name,
+      run_query(source_database,
+                "SELECT quote_ident(current_user) WHERE NOT has_table_privilege('baton.tokens', 'SELECT') "
+                "AND pg_relation_size('baton.tokens') > 0"));
+  if (!role_name.empty()) {
+    return make_error(
+        StatusCode::kFailedPrecondition,
+        "the role {0} of --from cannot read the source's transaction tokens, without which a retried "
+        "transaction would commit twice: use the URL of `tenant url --admin`, or run "
+        "GRANT SELECT ON baton.tokens TO {0} in the source",
+        role_name);
+  }
+  return OkStatus();
+}
+
+Status copy_tokens(const SourceDatabase& source_database, const std::string& snapshot_name,
                    const std::string& tenant_url) {
-  ASSIGN_OR_RETURN(const Session source, open_snapshot_session(source_url, snapshot_name));
+  ASSIGN_OR_RETURN(const Session source, open_snapshot_session(source_database, snapshot_name));
   ASSIGN_OR_RETURN(const Session tenant, open_deparse_session(tenant_url));
   RETURN_IF_ERROR(run_statement(tenant.get(), "BEGIN; TRUNCATE baton.tokens").status());
   // This needs no privilege on the table, so any role can import a database that has never had a token.
   ASSIGN_OR_RETURN(const std::string size_bytes,
                    run_query(source.get(), "SELECT pg_relation_size('baton.tokens')"));
   if (size_bytes != "0") {
-    RETURN_IF_ERROR(check_tokens_are_readable(source.get()));
     RETURN_IF_ERROR(add_context(insert_tokens(source.get(), tenant.get()), "cannot copy baton.tokens"));
   }
   return run_statement(tenant.get(), "COMMIT").status();

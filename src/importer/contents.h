@@ -12,16 +12,20 @@ namespace baton::importer {
 /// The source's result of a query that hashes some columns of a table.
 struct ContentDigest {
   std::string description;
+  std::string table_name;
   std::string query;
   std::string digest;
 };
 
+/// Begins a transaction that has the exported snapshot `snapshot_name`, or a new one if that is empty.
+Status begin_snapshot(PGconn* session, const std::string& snapshot_name);
+
 /// Returns whether a generated column calls a function that neither PostgreSQL nor an extension defines. Such
 /// a function is only declared IMMUTABLE, and can also be replaced.
-StatusOr<bool> has_generated_function_columns(const std::string& source_url);
+StatusOr<bool> has_generated_function_columns(const SourceDatabase& source_database);
 
 /// Hashes those columns as of the exported snapshot `snapshot_name`.
-StatusOr<std::vector<ContentDigest>> read_generated_digests(const std::string& source_url,
+StatusOr<std::vector<ContentDigest>> read_generated_digests(const SourceDatabase& source_database,
                                                             const std::string& snapshot_name);
 
 /// Fails unless the restore has computed the values of read_generated_digests.
@@ -29,18 +33,23 @@ Status check_generated_columns(const std::string& tenant_url, const std::vector<
 
 /// Returns an array literal that identifies the file and the definition of each table. Call it before the
 /// slot is created.
-StatusOr<std::string> read_table_versions(const std::string& source_url);
+StatusOr<std::string> read_table_versions(const SourceDatabase& source_database);
 
-/// Fails if the tenant has other rows in a table whose file or definition may have changed since
-/// read_table_versions. Both databases must be free of writers.
-Status check_rewritten_tables(const ImportStream& stream);
+/// Returns the queries, without digests, of the published tables whose file or definition may have changed
+/// since read_table_versions. `includes_all_tables` adds the others, except for those that an extension's
+/// script fills.
+StatusOr<std::vector<ContentDigest>> list_compared_tables(const ImportStream& stream,
+                                                          bool includes_all_tables);
 
 /// Returns whether the source has baton.tokens, as a database of a tenant does.
-StatusOr<bool> has_token_table(const std::string& source_url);
+StatusOr<bool> has_token_table(const SourceDatabase& source_database);
+
+/// Fails if that table has rows which the role of --from cannot read.
+Status check_tokens_are_readable(const SourceDatabase& source_database);
 
 /// Replaces the tenant's rows of that table with the source's, as of the exported snapshot `snapshot_name`,
 /// or of now if it is empty.
-Status copy_tokens(const std::string& source_url, const std::string& snapshot_name,
+Status copy_tokens(const SourceDatabase& source_database, const std::string& snapshot_name,
                    const std::string& tenant_url);
 
 }  // namespace baton::importer

@@ -41,9 +41,9 @@ StatusOr<bool> DefinitionComparison::is_equivalent(PGconn* tenant, const std::st
                                                    const SchemaObject& tenant_object) {
   const std::string& tenant_text = tenant_object.properties.at(kDefinitionProperty);
   if (equivalent_texts_.contains({source_text, tenant_text})) return true;
-  // The transaction ends with the session, and is rolled back.
-  if (PQtransactionStatus(tenant) == PQTRANS_IDLE)
-    RETURN_IF_ERROR(run_statement(tenant, fmt::format("BEGIN; {}", kReparseFunction)).status());
+  ASSIGN_OR_RETURN(const std::string function_name,
+                   run_query(tenant, "SELECT to_regproc('pg_temp.reparse')"));
+  if (function_name.empty()) RETURN_IF_ERROR(run_statement(tenant, kReparseFunction).status());
   ASSIGN_OR_RETURN(const std::string result,
                    run_query(tenant, kEquivalenceQuery,
                              {source_text, tenant_object.catalog, tenant_object.oid, tenant_text}));

@@ -10,7 +10,7 @@ namespace baton::importer {
 class DefinitionComparison {
  public:
   /// Returns whether the texts are equal after the tenant has parsed the source's, as it did during the
-  /// import. `tenant` has kDeparseSettings, and is left in a transaction that must not commit. Texts that
+  /// import. `tenant` has kDeparseSettings, and is in a transaction that must not commit. Texts that
   /// were equivalent before are not parsed again.
   StatusOr<bool> is_equivalent(PGconn* tenant, const std::string& source_text,
                                const SchemaObject& tenant_object);

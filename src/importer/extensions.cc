@@ -1,15 +1,54 @@
 #include "importer/extensions.h"
 
 #include <absl/strings/str_split.h>
+#include <fmt/ranges.h>
 
 #include "catalog/extensions.h"
-#include "sql_client/session.h"
+#include "importer/schema.h"
 
 namespace baton::importer {
+namespace {
 
-Status add_source_extensions(const std::string& source_url, proto::TenantOptions& options) {
+/// `condition` is empty, or a WHERE clause that selects the rows which the extension's script has not
+/// inserted.
+constexpr std::string_view kExtensionTables = R"(
+  SELECT format('"%s"."%s"', replace(nspname, '"', '""'), replace(relname, '"', '""')) AS name, id, condition
+  FROM pg_extension, unnest(extconfig, extcondition) AS entry(id, condition)
+    JOIN pg_class c ON id = c.oid JOIN pg_namespace n ON relnamespace = n.oid
+  WHERE relkind = 'r' AND extname <> 'baton')";
+
+StatusOr<std::string> read_dump_condition(PGconn* session, const std::string& table_name) {
+  return run_query(session, fmt::format("SELECT condition FROM ({}) AS t WHERE name = $1", kExtensionTables),
+                   {table_name});
+}
+
+/// The rows pass as JSON, because the versions of the extension can have different columns.
+Status copy_extension_table(PGconn* source, PGconn* tenant, const std::string& table_name) {
+  ASSIGN_OR_RETURN(const std::string source_condition, read_dump_condition(source, table_name));
+  ASSIGN_OR_RETURN(const std::string tenant_condition, read_dump_condition(tenant, table_name));
+  RETURN_IF_ERROR(
+      run_statement(tenant, fmt::format("DELETE FROM ONLY {} {}", table_name, tenant_condition)).status());
+  RETURN_IF_ERROR(run_statement(source, fmt::format("DECLARE copied_rows CURSOR FOR SELECT to_json(t.*) FROM "
+                                                    "(SELECT * FROM ONLY {} {}) AS t",
+                                                    table_name, source_condition))
+                      .status());
+  const std::string insertion = fmt::format(
+      "INSERT INTO {0} OVERRIDING SYSTEM VALUE SELECT * FROM json_populate_recordset(NULL::{0}, $1)",
+      table_name);
+  while (true) {
+    ASSIGN_OR_RETURN(const QueryResult rows, run_statement(source, "FETCH 1000 FROM copied_rows"));
+    std::vector<std::string_view> values(PQntuples(rows.get()));
+    if (values.empty()) return run_statement(source, "CLOSE copied_rows").status();
+    for (int row = 0; row < PQntuples(rows.get()); ++row) values[row] = PQgetvalue(rows.get(), row, 0);
+    RETURN_IF_ERROR(run_statement(tenant, insertion, {fmt::format("[{}]", fmt::join(values, ","))}).status());
+  }
+}
+
+}  // namespace
+
+Status add_source_extensions(const SourceDatabase& source_database, proto::TenantOptions& options) {
   ASSIGN_OR_RETURN(const std::string list,
-                   run_query(source_url, "SELECT string_agg(extname, ',') FROM pg_extension"));
+                   run_query(source_database, "SELECT string_agg(extname, ',') FROM pg_extension"));
   const std::vector<std::string> names = absl::StrSplit(list, ',');
   for (const std::string& name : names) {
     if (catalog::has_extension_settings(name)) options.add_extensions(name);
@@ -18,9 +57,9 @@ Status add_source_extensions(const std::string& source_url, proto::TenantOptions
   return OkStatus();
 }
 
-Status check_extensions(const std::string& source_url, const std::string& tenant_url) {
+Status check_extensions(const SourceDatabase& source_database, const std::string& tenant_url) {
   ASSIGN_OR_RETURN(const std::string names,
-                   run_query(source_url, "SELECT coalesce(array_agg(extname), '{}') FROM pg_extension"));
+                   run_query(source_database, "SELECT coalesce(array_agg(extname), '{}') FROM pg_extension"));
   ASSIGN_OR_RETURN(const std::string missing_names,
                    run_query(tenant_url,
                              "SELECT string_agg(extension, ', ') FROM unnest($1::name[]) AS extension "
@@ -33,8 +72,8 @@ Status check_extensions(const std::string& source_url, const std::string& tenant
                     missing_names);
 }
 
-Status copy_extension_owners(const std::string& source_url, const std::string& tenant_url) {
-  ASSIGN_OR_RETURN(const std::string statements, run_query(source_url, R"(
+Status copy_extension_owners(const SourceDatabase& source_database, const std::string& tenant_url) {
+  ASSIGN_OR_RETURN(const std::string statements, run_query(source_database, R"(
     SELECT 'DO ' || quote_literal('BEGIN ' || string_agg(format(
         'BEGIN ALTER %s %s OWNER TO %I; EXCEPTION WHEN undefined_function OR undefined_table OR undefined_object THEN END;',
         object.type, object.identity, rolname), ' ') || ' END')
@@ -47,13 +86,51 @@ Status copy_extension_owners(const std::string& source_url, const std::string& t
   return statements.empty() ? OkStatus() : run_query(tenant_url, statements).status();
 }
 
-Status rename_job_database(const std::string& source_url, const std::string& tenant_url) {
+StatusOr<std::vector<std::string>> list_filtered_extension_tables(const SourceDatabase& source_database) {
+  return list_values(source_database, fmt::format("SELECT name FROM ({}) AS t WHERE row_security_active(id)",
+                                                  kExtensionTables));
+}
+
+StatusOr<std::vector<std::string>> list_unpublished_extension_tables(const SourceDatabase& source_database,
+                                                                     const std::string& publication_name) {
+  return list_values(source_database,
+                     fmt::format(R"(
+    SELECT name FROM ({}) AS t WHERE id NOT IN (
+      SELECT format('%I.%I', schemaname, tablename)::regclass FROM pg_publication_tables WHERE pubname = $1))",
+                                 kExtensionTables),
+                     {publication_name});
+}
+
+Status copy_extension_tables(const SourceDatabase& source_database, const std::string& tenant_url,
+                             const std::vector<std::string>& table_names) {
+  if (table_names.empty()) return OkStatus();
+  ASSIGN_OR_RETURN(const Session source, open_deparse_session(source_database));
+  ASSIGN_OR_RETURN(const Session tenant, open_deparse_session(tenant_url));
+  RETURN_IF_ERROR(
+      run_statement(source.get(), fmt::format("{}; SET LOCAL row_security = on", kBeginSnapshot)).status());
+  RETURN_IF_ERROR(
+      run_statement(tenant.get(), "BEGIN; SET LOCAL session_replication_role = replica").status());
+  for (const std::string& name : table_names)
+    RETURN_IF_ERROR(
+        add_context(copy_extension_table(source.get(), tenant.get(), name), "cannot copy " + name));
+  return run_statement(tenant.get(), "COMMIT").status();
+}
+
+Status adapt_jobs(const SourceDatabase& source_database, const std::string& tenant_url,
+                  const RoleMap& role_map) {
   ASSIGN_OR_RETURN(
       const std::string database,
-      run_query(source_url, "SELECT current_database() FROM pg_extension WHERE extname = 'pg_cron'"));
+      run_query(source_database, "SELECT current_database() FROM pg_extension WHERE extname = 'pg_cron'"));
   if (database.empty()) return OkStatus();
-  return run_query(tenant_url, "UPDATE cron.job SET database = current_database() WHERE database = $1",
-                   {database})
+  // The names come from the source, so that a repetition does not map a role twice.
+  ASSIGN_OR_RETURN(const std::string user_names,
+                   run_query(source_database,
+                             fmt::format("SELECT coalesce(jsonb_object_agg(jobid, {}), '{{}}') FROM cron.job",
+                                         role_map.make_name_expression("username"))));
+  return run_query(tenant_url, R"(
+    UPDATE cron.job SET database = CASE database WHEN $1 THEN current_database()::text ELSE database END,
+      username = coalesce($2::jsonb ->> jobid::text, username))",
+                   {database, user_names})
       .status();
 }
 

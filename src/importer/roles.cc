@@ -10,9 +10,14 @@ namespace {
 static_assert(kOwnerRole == "app" && kAdminRole == "postgres" && kAgentRole == "baton_agent");
 
 /// Precedes each query on the source. `used_role` has the roles that the database refers to, and their
-/// members. The source's role `app` becomes the tenant's only if it is one of them.
+/// members. The source's role `app` becomes the tenant's only if it is one of them. The argument is a role's
+/// name in the tenant.
 constexpr std::string_view kDefinitions = R"(
   WITH RECURSIVE source AS (SELECT oid, datdba, datacl FROM pg_database WHERE datname = current_database()),
+  mapped_role AS (
+    SELECT oid, {} AS rolname, rolsuper, rolinherit, rolcreaterole, rolcreatedb, rolcanlogin, rolreplication,
+      rolbypassrls, rolconnlimit, rolvaliduntil
+    FROM pg_roles),
   used_role(oid) AS (
     (SELECT refobjid FROM pg_shdepend, source
      WHERE refclassid = 'pg_authid'::regclass
@@ -20,14 +25,14 @@ constexpr std::string_view kDefinitions = R"(
      UNION SELECT setrole FROM pg_db_role_setting, source WHERE setdatabase = source.oid)
     UNION SELECT member FROM pg_auth_members JOIN used_role ON roleid = used_role.oid),
   copied_role AS (
-    SELECT * FROM pg_roles
+    SELECT * FROM mapped_role
     WHERE rolname !~ '^pg_' AND rolname <> 'baton_agent' AND (rolname <> 'app' OR oid IN (TABLE used_role))))";
 
 /// Managed services have a role `postgres` that is no superuser. Returns whatever acts with its privileges,
 /// unless that is a view over tables without row-level security.
 constexpr std::string_view kEscalationQuery = R"(
   SELECT string_agg(description, ', ')
-  FROM pg_roles owner, LATERAL (
+  FROM mapped_role owner, LATERAL (
     SELECT pg_describe_object(tableoid, oid, 0) FROM pg_proc WHERE proowner = owner.oid AND prosecdef
     UNION SELECT pg_describe_object(c.tableoid, c.oid, 0) FROM pg_class c JOIN pg_rewrite ON ev_class = c.oid
       WHERE relowner = owner.oid AND NOT owner.rolbypassrls AND EXISTS (
@@ -58,7 +63,7 @@ constexpr std::string_view kRoleStatements = R"(
     FROM copied_role WHERE rolname = 'app' AND NOT rolsuper
   UNION ALL
   -- Before PostgreSQL 16, a membership has neither of the last two options.
-  SELECT 2, format('GRANT %I TO %I WITH ADMIN %s, INHERIT %s, SET %s', pg_get_userbyid(roleid), rolname,
+  SELECT 2, format('GRANT %I TO %I WITH ADMIN %s, INHERIT %s, SET %s', (SELECT rolname FROM mapped_role WHERE oid = roleid), rolname,
                    bool_or(admin_option)::text,
                    bool_or(coalesce((to_jsonb(m) ->> 'inherit_option')::bool, rolinherit))::text,
                    bool_or(coalesce((to_jsonb(m) ->> 'set_option')::bool, true))::text)
@@ -176,14 +181,15 @@ constexpr std::string_view kDefaultRoleScript = R"(
 
 /// Follows kDefinitions. Returns rows of an object, a property and its value. $1 is the ignored role.
 constexpr std::string_view kRoleObjectsQuery = R"(,
-  named_role AS (SELECT * FROM pg_roles WHERE oid IN (SELECT oid FROM copied_role) OR rolname = 'app'),
+  named_role AS (SELECT * FROM mapped_role WHERE oid IN (SELECT oid FROM copied_role) OR rolname = 'app'),
   compared_role AS (SELECT * FROM named_role WHERE rolname NOT IN ('postgres', $1)),
   limited_role(oid, name) AS (
     SELECT oid, quote_ident(rolname) FROM compared_role WHERE NOT rolsuper UNION ALL SELECT 0, 'PUBLIC')
   SELECT format('role %I', rolname), key, value FROM compared_role r, jsonb_each_text(to_jsonb(r))
-    WHERE key NOT IN ('oid', 'rolpassword', 'rolconfig') AND value NOTNULL
+    WHERE key <> 'oid' AND value NOTNULL AND (key, value) <> ('rolvaliduntil', 'infinity')
       AND (rolname <> 'app' OR key NOT IN ('rolcanlogin', 'rolvaliduntil'))
-  UNION ALL SELECT format('GRANT %s TO %I', roleid::regrole, rolname), 'the membership',
+  UNION ALL SELECT format('GRANT %I TO %I', (SELECT rolname FROM mapped_role WHERE oid = roleid), rolname),
+      'the membership',
       format('ADMIN %s, INHERIT %s, SET %s', bool_or(admin_option),
              bool_or(coalesce((to_jsonb(m) ->> 'inherit_option')::bool, rolinherit)),
              bool_or(coalesce((to_jsonb(m) ->> 'set_option')::bool, true)))
@@ -210,19 +216,35 @@ constexpr std::string_view kParameterPrivileges = R"(
     WHERE parname ~ '[.]' OR parname = ANY ($2::text[]))";
 constexpr int kParameterPrivilegesVersion = 150000;
 
+std::string make_definitions(const RoleMap& role_map) {
+  return fmt::format(kDefinitions, role_map.make_name_expression("rolname"));
+}
+
+StatusOr<std::string> find_escalations(const SourceDatabase& source_database, const RoleMap& role_map) {
+  return run_query(source_database, fmt::format("{} {}", make_definitions(role_map), kEscalationQuery));
+}
+
 /// Returns a query whose result is one DO statement.
-std::string make_script_query(std::string_view statements) {
+std::string make_script_query(std::string_view statements, const RoleMap& role_map) {
   return fmt::format(
       "{} SELECT 'DO ' || quote_literal(concat('BEGIN ', string_agg(statement || ';', ' ' ORDER BY step), "
       "' END')) FROM ({}) AS script(step, statement)",
-      kDefinitions, statements);
+      make_definitions(role_map), statements);
 }
 
 }  // namespace
 
-Status check_no_escalation(PGconn* source) {
-  ASSIGN_OR_RETURN(const std::string dependents,
-                   run_query(source, fmt::format("{} {}", kDefinitions, kEscalationQuery)));
+Status avoid_escalation(const SourceDatabase& source_database, RoleMap& role_map) {
+  ASSIGN_OR_RETURN(const std::string dependents, find_escalations(source_database, role_map));
+  if (dependents.empty()) return OkStatus();
+  ASSIGN_OR_RETURN(const std::string name, run_query(source_database, make_definitions(role_map) + R"(
+    SELECT CASE count(*) WHEN 0 THEN 'app' ELSE 'source_postgres' END FROM mapped_role WHERE rolname = 'app')"));
+  role_map.add_role(std::string(kAdminRole), name);
+  return OkStatus();
+}
+
+Status check_no_escalation(const SourceDatabase& source_database, const RoleMap& role_map) {
+  ASSIGN_OR_RETURN(const std::string dependents, find_escalations(source_database, role_map));
   if (dependents.empty()) return OkStatus();
   return make_error(
       StatusCode::kFailedPrecondition,
@@ -231,37 +253,37 @@ Status check_no_escalation(PGconn* source) {
       dependents);
 }
 
-StatusOr<bool> has_limited_default_role(PGconn* source) {
+StatusOr<bool> has_limited_default_role(PGconn* source, const RoleMap& role_map) {
   ASSIGN_OR_RETURN(
       const std::string name,
       run_query(source,
                 fmt::format("{} SELECT rolname FROM copied_role WHERE rolname = 'app' AND NOT rolsuper",
-                            kDefinitions)));
+                            make_definitions(role_map))));
   return !name.empty();
 }
 
-StatusOr<RoleScripts> read_role_scripts(const std::string& source_url, const std::string& tenant_name) {
-  ASSIGN_OR_RETURN(const Session source, open_session(source_url));
-  RETURN_IF_ERROR(check_no_escalation(source.get()));
+StatusOr<RoleScripts> read_role_scripts(const SourceDatabase& source_database, const std::string& tenant_name,
+                                        const RoleMap& role_map) {
+  ASSIGN_OR_RETURN(const Session source, source_database.open_session());
   // A name can be a keyword in the tenant's version only.
   RETURN_IF_ERROR(run_statement(source.get(), "SET quote_all_identifiers = on").status());
   RoleScripts scripts;
   ASSIGN_OR_RETURN(scripts.before_restore,
-                   run_query(source.get(), make_script_query(kRoleStatements), {tenant_name}));
-  ASSIGN_OR_RETURN(scripts.is_default_role_limited, has_limited_default_role(source.get()));
+                   run_query(source.get(), make_script_query(kRoleStatements, role_map), {tenant_name}));
+  ASSIGN_OR_RETURN(scripts.is_default_role_limited, has_limited_default_role(source.get(), role_map));
   if (!scripts.is_default_role_limited) scripts.after_restore.emplace_back(kDefaultRoleScript);
   if (PQserverVersion(source.get()) >= kParameterPrivilegesVersion) {
     ASSIGN_OR_RETURN(scripts.after_restore.emplace_back(),
-                     run_query(source.get(), make_script_query(kParameterStatements)));
+                     run_query(source.get(), make_script_query(kParameterStatements, role_map)));
   }
   // The settings come last, because they apply to the import's later connections.
   ASSIGN_OR_RETURN(scripts.after_restore.emplace_back(),
-                   run_query(source.get(), make_script_query(kDatabaseStatements), {tenant_name}));
+                   run_query(source.get(), make_script_query(kDatabaseStatements, role_map), {tenant_name}));
   return scripts;
 }
 
 StatusOr<SchemaObjects> read_role_objects(PGconn* session, const RoleFilter& filter) {
-  std::string query = fmt::format("{} {}", kDefinitions, kRoleObjectsQuery);
+  std::string query = fmt::format("{} {}", make_definitions(filter.role_map), kRoleObjectsQuery);
   std::vector<std::string> parameters = {filter.ignored_role};
   if (PQserverVersion(session) >= kParameterPrivilegesVersion) {
     query += kParameterPrivileges;

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "importer/catalogs.h"
+#include "importer/role_map.h"
 
 namespace baton::importer {
 
@@ -18,14 +19,18 @@ struct RoleScripts {
 };
 
 /// Fails if a role would get more rows or privileges in the tenant than it has in the source.
-Status check_no_escalation(PGconn* source);
+Status check_no_escalation(const SourceDatabase& source_database, const RoleMap& role_map);
+
+/// Maps the source's role postgres if check_no_escalation would fail otherwise: to the default role, unless
+/// that name is in use.
+Status avoid_escalation(const SourceDatabase& source_database, RoleMap& role_map);
 
 /// Returns whether the source uses an ordinary role with the name of a tenant's default role. Otherwise the
 /// import gives that role access to all data.
-StatusOr<bool> has_limited_default_role(PGconn* source);
+StatusOr<bool> has_limited_default_role(PGconn* source, const RoleMap& role_map);
 
-/// Includes check_no_escalation.
-StatusOr<RoleScripts> read_role_scripts(const std::string& source_url, const std::string& tenant_name);
+StatusOr<RoleScripts> read_role_scripts(const SourceDatabase& source_database, const std::string& tenant_name,
+                                        const RoleMap& role_map);
 
 /// An import can store these parameters in the tenant's database, where the source has them from its server.
 inline constexpr std::array kInheritedParameters = {"timezone", "datestyle", "intervalstyle",
@@ -37,6 +42,8 @@ struct RoleFilter {
   std::string ignored_role;
   /// An array literal of the tenant's parameters. Privileges on others that are not custom ones are omitted.
   std::string parameter_names;
+  /// Empty for the tenant.
+  RoleMap role_map;
 };
 
 /// Describes what RoleScripts copies, in the source or in the tenant.

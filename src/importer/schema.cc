@@ -4,6 +4,8 @@
 
 #include <future>
 
+#include "importer/obstacles.h"
+
 namespace baton::importer {
 namespace {
 
@@ -31,7 +33,7 @@ Status make_difference_error(std::vector<std::string> differences) {
 /// A subscription ignores the changes to a table that was created after it.
 Status check_subscribed_tables(const ImportStream& stream) {
   ASSIGN_OR_RETURN(const std::string tables,
-                   run_query(stream.source_url,
+                   run_query(stream.source_database,
                              "SELECT coalesce(array_agg(format('%I.%I', schemaname, tablename)), '{}') "
                              "FROM pg_publication_tables WHERE pubname = $1",
                              {stream.slot_name}));
@@ -47,29 +49,69 @@ Status check_subscribed_tables(const ImportStream& stream) {
                     missing_tables, kImportSubscription);
 }
 
-}  // namespace
+/// The publication of a role that is no superuser lacks the tables that were created after it.
+Status check_published_tables(const ImportStream& stream) {
+  ASSIGN_OR_RETURN(const std::string tables, run_query(stream.source_database,
+                                                       fmt::format(R"(
+    SELECT string_agg(oid::regclass::text, ', ') FROM ({}) AS followed
+    WHERE relkind = 'r' AND oid NOT IN (
+      SELECT format('%I.%I', schemaname, tablename)::regclass FROM pg_publication_tables WHERE pubname = $1)
+      AND oid NOT IN (SELECT objid FROM pg_depend WHERE (classid, deptype) = ('pg_class'::regclass, 'e')))",
+                                                                   kFollowedTables),
+                                                       {stream.slot_name}));
+  if (tables.empty()) return OkStatus();
+  return make_error(
+      StatusCode::kFailedPrecondition,
+      "the source does not publish every table: run ALTER PUBLICATION {} ADD TABLE {} in it, and then "
+      "ALTER SUBSCRIPTION {} REFRESH PUBLICATION in the tenant, where these tables must be empty",
+      stream.slot_name, tables, kImportSubscription);
+}
 
-StatusOr<Session> open_deparse_session(const std::string& url) {
-  ASSIGN_OR_RETURN(Session session, open_session(url, kDumpApplicationName));
+/// Only a superuser sees the options of every user mapping.
+void erase_hidden_options(const SchemaObjects& source_objects, SchemaObjects& tenant_objects) {
+  for (auto& [name, tenant_object] : tenant_objects) {
+    const auto entry = source_objects.find(name);
+    if (entry != source_objects.end() && !entry->second.properties.contains("umoptions"))
+      tenant_object.properties.erase("umoptions");
+  }
+}
+
+StatusOr<Session> apply_deparse_settings(StatusOr<Session> session) {
+  RETURN_IF_ERROR(session.status());
   RETURN_IF_ERROR(
-      run_statement(session.get(), fmt::format("{} {}", kDeparseSettings, kNoTimeoutsQuery)).status());
+      run_statement(session->get(), fmt::format("{} {}", kDeparseSettings, kNoTimeoutsQuery)).status());
   return session;
 }
 
+}  // namespace
+
+StatusOr<Session> open_deparse_session(const std::string& url) {
+  return apply_deparse_settings(open_session(url, kDumpApplicationName));
+}
+
+StatusOr<Session> open_deparse_session(const SourceDatabase& source_database) {
+  return apply_deparse_settings(source_database.open_session(kDumpApplicationName));
+}
+
 Status SchemaComparison::check_schemas() {
-  RETURN_IF_ERROR(check_followable(stream_.source_url));
-  ASSIGN_OR_RETURN(const Session source, open_deparse_session(stream_.source_url));
+  Obstacles obstacles;
+  obstacles.add_copy_obstacles(stream_.source_database, role_map_);
+  obstacles.add_follow_obstacles(stream_.source_database);
+  RETURN_IF_ERROR(obstacles.get_status());
+  ASSIGN_OR_RETURN(const Session source, open_deparse_session(stream_.source_database));
   ASSIGN_OR_RETURN(const Session tenant, open_deparse_session(stream_.tenant_url));
-  RETURN_IF_ERROR(check_no_escalation(source.get()));
   // The source may have revoked everything from its role since the import.
   ASSIGN_OR_RETURN(const bool was_limited, stream_.was_default_role_limited());
-  ASSIGN_OR_RETURN(const bool is_limited, has_limited_default_role(source.get()));
+  ASSIGN_OR_RETURN(const bool is_limited, has_limited_default_role(source.get(), role_map_));
   RoleFilter filter{.ignored_role = std::string(was_limited || is_limited ? "" : kOwnerRole)};
   ASSIGN_OR_RETURN(filter.parameter_names,
                    run_query(tenant.get(), "SELECT array_agg(lower(name)) FROM pg_settings"));
-  auto source_result = std::async(std::launch::async, [&] { return read_objects(source.get(), filter); });
-  ASSIGN_OR_RETURN(const SchemaObjects tenant_objects, read_objects(tenant.get(), filter));
+  auto source_result =
+      std::async(std::launch::async, [&] { return read_objects(source.get(), filter, /*is_tenant=*/false); });
+  ASSIGN_OR_RETURN(SchemaObjects tenant_objects, read_objects(tenant.get(), filter, /*is_tenant=*/true));
   ASSIGN_OR_RETURN(const SchemaObjects source_objects, source_result.get());
+  ASSIGN_OR_RETURN(const bool is_superuser, stream_.source_database.has_superuser());
+  if (!is_superuser) erase_hidden_options(source_objects, tenant_objects);
 
   std::vector<std::string> differences;
   for (const auto& [name, source_object] : source_objects) {
@@ -84,12 +126,18 @@ Status SchemaComparison::check_schemas() {
       differences.push_back("only the tenant has " + name);
   }
   if (!differences.empty()) return make_difference_error(std::move(differences));
+  RETURN_IF_ERROR(check_published_tables(stream_));
   return check_subscribed_tables(stream_);
 }
 
-StatusOr<SchemaObjects> SchemaComparison::read_objects(PGconn* session, const RoleFilter& filter) const {
+StatusOr<SchemaObjects> SchemaComparison::read_objects(PGconn* session, RoleFilter filter,
+                                                       bool is_tenant) const {
+  if (!is_tenant) filter.role_map = role_map_;
+  RETURN_IF_ERROR(run_statement(session, "BEGIN").status());
   ASSIGN_OR_RETURN(SchemaObjects role_objects, read_role_objects(session, filter));
-  ASSIGN_OR_RETURN(SchemaObjects objects, reader_.read_objects(session, filter.ignored_role));
+  if (is_tenant) RETURN_IF_ERROR(role_map_.assign_source_names(session));
+  ASSIGN_OR_RETURN(SchemaObjects objects,
+                   reader_.read_objects(session, role_map_.get_temporary_name(filter.ignored_role)));
   objects.merge(role_objects);
   return objects;
 }

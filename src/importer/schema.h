@@ -15,25 +15,29 @@ inline constexpr std::string_view kDeparseSettings =
 
 /// Opens a session with kDeparseSettings and without timeouts.
 StatusOr<Session> open_deparse_session(const std::string& url);
+StatusOr<Session> open_deparse_session(const SourceDatabase& source_database);
 
 /// Compares the schemas, privileges, roles and settings of an import's source and tenant, in both directions.
 /// Logical replication omits their changes.
 class SchemaComparison {
  public:
-  SchemaComparison(ImportStream stream, CatalogReader reader)
-      : stream_(std::move(stream)), reader_(std::move(reader)) {}
+  SchemaComparison(ImportStream stream, CatalogReader reader, RoleMap role_map)
+      : stream_(std::move(stream)), reader_(std::move(reader)), role_map_(std::move(role_map)) {}
 
   /// Fails, naming the differences.
   Status check_schemas();
 
  private:
-  StatusOr<SchemaObjects> read_objects(PGconn* session, const RoleFilter& filter) const;
+  /// Leaves `session` in a transaction that must not commit. The tenant's roles have the source's names in
+  /// it.
+  StatusOr<SchemaObjects> read_objects(PGconn* session, RoleFilter filter, bool is_tenant) const;
   /// Adds a line to `differences` for each property that differs.
   Status compare_properties(PGconn* tenant, const std::string& name, const SchemaObject& source_object,
                             const SchemaObject& tenant_object, std::vector<std::string>& differences);
 
   ImportStream stream_;
   CatalogReader reader_;
+  RoleMap role_map_;
   DefinitionComparison definitions_;
 };
 

@@ -9,17 +9,20 @@
 #include "common/import_subscription.h"
 #include "common/status.h"
 #include "common/units.h"
+#include "importer/role_map.h"
 #include "protocol/catalog.pb.h"
-#include "sql_client/session.h"
 
 namespace baton::importer {
 
 /// A proxy routes all sessions of this name to one replica, so that they can share a snapshot.
 inline constexpr const char* kDumpApplicationName = "pg_dump";
 inline constexpr std::string_view kBeginSnapshot = "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY";
-inline constexpr std::string_view kNoTimeoutsQuery =
-    "SELECT set_config(name, '0', false) FROM pg_settings "
-    "WHERE name IN ('statement_timeout', 'transaction_timeout', 'idle_in_transaction_session_timeout')";
+/// The tables, partitioned or not, that an import must follow, as rows of pg_class. A role that is no
+/// superuser cannot publish those of an extension that the server's provider owns.
+inline constexpr std::string_view kFollowedTables = R"(
+  SELECT c.* FROM pg_class c WHERE relkind IN ('r', 'p') AND oid >= 16384 AND relpersistence <> 't'
+    AND relnamespace <> 'information_schema'::regnamespace AND (pg_has_role(relowner, 'USAGE') OR NOT EXISTS (
+      SELECT FROM pg_depend WHERE (classid, objid, deptype) = (c.tableoid, c.oid, 'e'))))";
 
 inline std::string make_import_slot_name(TimelineId timeline) {
   return fmt::format("{}_{}", kImportSubscription, timeline);
@@ -27,39 +30,50 @@ inline std::string make_import_slot_name(TimelineId timeline) {
 
 /// Adds to the result of make_import_url the source's settings that a materialized view's rows or a generated
 /// column's values can depend on.
-StatusOr<std::string> make_refresh_url(const std::string& import_url, const std::string& source_url);
+StatusOr<std::string> make_refresh_url(const std::string& import_url, const SourceDatabase& source_database);
 
-/// Fails, naming each obstacle, if the tenant's version cannot restore the database's schema.
-Status check_restorable(const std::string& source_url);
+/// Other sessions can use the snapshot while `connection` is open.
+struct Snapshot {
+  Session connection;
+  std::string name;
+  /// Only that of a slot has this. It sees exactly the transactions that commit before this position.
+  std::string lsn;
+};
 
-/// Fails, naming each obstacle, unless a subscription would get every change to the database's rows.
-Status check_followable(const std::string& source_url);
+StatusOr<Snapshot> export_snapshot(const std::string& url);
+
+/// `name_and_options` follows CREATE_REPLICATION_SLOT. A `timeout` other than zero limits the wait for each
+/// open transaction.
+StatusOr<Snapshot> create_logical_slot(const SourceDatabase& source_database,
+                                       const std::string& name_and_options, Duration timeout);
 
 /// The logical replication from the source of `tenant import --follow` to its tenant.
 struct ImportStream {
-  /// Other sessions of the source can use the snapshot while `connection` is open.
-  struct Snapshot {
-    std::shared_ptr<PGconn> connection;
-    std::string name;
-  };
-
-  std::string source_url;
+  SourceDatabase source_database;
   /// Of the superuser.
   std::string tenant_url;
   /// Also the publication's name.
   std::string slot_name;
 
+  /// Fails unless the tenant's machine can connect to the source.
+  [[nodiscard]] Status check_connection() const;
   /// Creates the publication and the slot, and returns the snapshot after which the slot's changes begin.
   [[nodiscard]] StatusOr<Snapshot> create_slot() const;
   /// The tenant has the contents of that snapshot. `table_versions` is from read_table_versions.
-  [[nodiscard]] Status create_subscription(const std::string& table_versions,
-                                           bool is_default_role_limited) const;
+  [[nodiscard]] Status create_subscription(const std::string& table_versions, bool is_default_role_limited,
+                                           const RoleMap& role_map) const;
+  [[nodiscard]] StatusOr<RoleMap> read_role_map() const;
   [[nodiscard]] StatusOr<bool> was_default_role_limited() const;
   /// Returns a superset of `table_versions`, or an empty array if an earlier release has created the
   /// subscription.
   [[nodiscard]] StatusOr<std::string> read_initial_table_versions() const;
-  /// Fails unless source_url names the database of the slot and the publication.
+  /// Fails unless source_database names the database of the slot and the publication.
   [[nodiscard]] Status check_source() const;
+  /// Commits a transaction without rows in the source, and returns its LSN.
+  [[nodiscard]] StatusOr<std::string> emit_message() const;
+  /// Returns the size of the WAL before `lsn` that the tenant lacks, or "" if it has all. Fails if it lags
+  /// after `deadline`.
+  [[nodiscard]] StatusOr<std::string> read_lag(const std::string& lsn, TimePoint deadline) const;
   /// Waits until the tenant has every transaction that committed before the call, and prints the lag.
   [[nodiscard]] Status wait_for_commits(TimePoint deadline) const;
   /// Returns the source's LSN of the last transaction that changed rows of the tenant.

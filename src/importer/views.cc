@@ -86,10 +86,11 @@ constexpr const char* kConvergeStatement = R"(
 
 }  // namespace
 
-StatusOr<std::string> read_populated_views(const std::string& source_url) {
-  ASSIGN_OR_RETURN(std::string view_names, run_query(source_url, kViewsQuery, {"true"}));
-  ASSIGN_OR_RETURN(const std::string dependency,
-                   run_query(source_url, std::string(kInputClause) + kUnpopulatedInputQuery, {view_names}));
+StatusOr<std::string> read_populated_views(const SourceDatabase& source_database) {
+  ASSIGN_OR_RETURN(std::string view_names, run_query(source_database, kViewsQuery, {"true"}));
+  ASSIGN_OR_RETURN(
+      const std::string dependency,
+      run_query(source_database, std::string(kInputClause) + kUnpopulatedInputQuery, {view_names}));
   if (dependency.empty()) return view_names;
   return make_error(StatusCode::kFailedPrecondition,
                     "the materialized view {}, which is not populated; refresh the latter in the source, or "
@@ -97,8 +98,8 @@ StatusOr<std::string> read_populated_views(const std::string& source_url) {
                     dependency);
 }
 
-Status clear_unpopulated_views(const std::string& source_url, const std::string& tenant_url) {
-  ASSIGN_OR_RETURN(const std::string view_names, run_query(source_url, kViewsQuery, {"false"}));
+Status clear_unpopulated_views(const SourceDatabase& source_database, const std::string& tenant_url) {
+  ASSIGN_OR_RETURN(const std::string view_names, run_query(source_database, kViewsQuery, {"false"}));
   if (view_names == "{}") return OkStatus();
   ASSIGN_OR_RETURN(const Session tenant, open_session(tenant_url));
   ASSIGN_OR_RETURN(const QueryResult statements, run_statement(tenant.get(), R"(

@@ -2,16 +2,16 @@
 
 #include <string>
 
-#include "common/status.h"
+#include "importer/source_database.h"
 
 namespace baton::importer {
 
 /// Returns an array literal with the names of the materialized views that have rows. Fails if one of them
 /// reads an unpopulated one, because no refresh could give it those rows.
-StatusOr<std::string> read_populated_views(const std::string& source_url);
+StatusOr<std::string> read_populated_views(const SourceDatabase& source_database);
 
 /// Makes the materialized views that are unpopulated in the source unpopulated in the tenant.
-Status clear_unpopulated_views(const std::string& source_url, const std::string& tenant_url);
+Status clear_unpopulated_views(const SourceDatabase& source_database, const std::string& tenant_url);
 
 /// Fills the tenant's `view_names`, which neither the restore nor a subscription does. `refresh_url` is from
 /// make_refresh_url. After a failure, some of them can be unpopulated.

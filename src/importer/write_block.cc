@@ -3,7 +3,7 @@
 #include <thread>
 
 #include "common/crypto.h"
-#include "sql_client/session.h"
+#include "importer/checksums.h"
 
 namespace baton::importer {
 namespace {
@@ -12,9 +12,10 @@ namespace {
 /// CONNECTION LIMIT and default_transaction_read_only. It is void if somebody has reopened the database.
 constexpr std::string_view kStateQuery = R"(
   SELECT datname, owner, concat(connection_limit, ',', read_only) AS original,
-    format('ALTER DATABASE %I RESET baton_import.cutover; ALTER DATABASE %1$I RESET baton_import.slot; '
-           'ALTER DATABASE %1$I CONNECTION LIMIT %2$s; '
-           'ALTER DATABASE %1$I SET default_transaction_read_only = %3$s',
+    format(CASE WHEN current_setting('is_superuser')::bool
+             THEN 'ALTER DATABASE %1$I RESET baton_import.cutover; ALTER DATABASE %1$I RESET baton_import.slot; '
+             ELSE '' END
+           || 'ALTER DATABASE %1$I CONNECTION LIMIT %2$s; ALTER DATABASE %1$I SET default_transaction_read_only = %3$s',
            datname, connection_limit, coalesce(quote_literal(nullif(read_only, '')), 'DEFAULT')) AS undo
   FROM pg_database d,
     LATERAL (SELECT max(value) FILTER (WHERE name = 'baton_import.cutover' AND datconnlimit = 0),
@@ -27,13 +28,15 @@ constexpr std::string_view kStateQuery = R"(
       AS parsed(owner, connection_limit, read_only)
   WHERE datname = current_database())";
 
-/// A session can override default_transaction_read_only, so ordinary roles are also kept out.
-constexpr std::string_view kBegin = R"(
+constexpr std::string_view kAddRecord = R"(
   IF state.owner IS DISTINCT FROM 'committed' THEN
     EXECUTE format('ALTER DATABASE %I RESET baton_import.slot', state.datname);
   END IF;
   EXECUTE format('ALTER DATABASE %I SET baton_import.cutover = %L', state.datname,
-                 CASE state.owner WHEN 'committed' THEN state.owner ELSE cutover_id END || ',' || state.original);
+                 CASE state.owner WHEN 'committed' THEN state.owner ELSE cutover_id END || ',' || state.original);)";
+
+/// A session can override default_transaction_read_only, so ordinary roles are also kept out.
+constexpr std::string_view kClose = R"(
   EXECUTE format('ALTER DATABASE %I SET default_transaction_read_only = on', state.datname);
   EXECUTE format('ALTER DATABASE %I CONNECTION LIMIT 0', state.datname);)";
 
@@ -45,6 +48,20 @@ constexpr std::string_view kCommit = R"(
                  'committed,' || state.original);
   EXECUTE format('ALTER DATABASE %I SET baton_import.slot = %L', state.datname, '{}');)";
 
+constexpr std::string_view kCheckIsClosed = R"(
+  IF (SELECT datconnlimit FROM pg_database WHERE datname = state.datname) <> 0 THEN
+    RAISE 'another cutover or a user has changed the settings of the source';
+  END IF;)";
+
+/// The other clients of the database. $1 has the reserved process ids. A role without pg_read_all_stats sees
+/// neither the type nor the start of another role's session.
+constexpr std::string_view kClientSessions = R"(
+  SELECT pid, usesysid, usename, backend_start,
+    coalesce(rolsuper, false) AND NOT current_setting('is_superuser')::bool AS is_protected
+  FROM pg_stat_activity LEFT JOIN pg_roles ON usesysid = pg_roles.oid
+  WHERE datname = current_database() AND usesysid NOTNULL AND coalesce(backend_type, 'client backend') = 'client backend'
+    AND pid NOT IN (SELECT pid FROM pg_stat_replication) AND pid <> ALL ($1::int[] || pg_backend_pid()))";
+
 constexpr std::string_view kUndo = R"(
   IF state.owner <> cutover_id THEN RAISE 'another cutover is running, or has copied all data'; END IF;
   IF state.owner = cutover_id THEN EXECUTE state.undo; END IF;)";
@@ -54,31 +71,65 @@ constexpr std::string_view kRemoveRecord =
 
 }  // namespace
 
-WriteBlock::WriteBlock(std::string source_url)
-    : source_url_(std::move(source_url)), cutover_id_(encode_hex(generate_random_bytes(8))) {}
+WriteBlock::WriteBlock(SourceDatabase source_database, bool is_superuser)
+    : source_database_(std::move(source_database)),
+      is_superuser_(is_superuser),
+      cutover_id_(encode_hex(generate_random_bytes(8))) {}
 
-StatusOr<std::string> WriteBlock::read_undo_statements() const {
-  return run_query(source_url_, fmt::format("SELECT undo FROM ({}) AS state", kStateQuery));
+StatusOr<WriteBlock> WriteBlock::create(const SourceDatabase& source_database) {
+  ASSIGN_OR_RETURN(const bool is_superuser, source_database.has_superuser());
+  return WriteBlock(source_database, is_superuser);
+}
+
+Status WriteBlock::prepare() {
+  ASSIGN_OR_RETURN(undo_statements_,
+                   run_query(source_database_, fmt::format("SELECT undo FROM ({}) AS state", kStateQuery)));
+  if (is_superuser_) return OkStatus();
+  const auto list_role_names = [&](std::string_view condition) {
+    return run_query(
+        source_database_,
+        fmt::format("SELECT string_agg(DISTINCT quote_ident(usename), ', ') FROM ({}) AS client WHERE {}",
+                    kClientSessions, condition),
+        {reserved_process_ids_});
+  };
+  ASSIGN_OR_RETURN(const std::string unrelated_roles,
+                   list_role_names("NOT (is_protected OR pg_has_role(usesysid, 'USAGE') OR "
+                                   "pg_has_role('pg_signal_backend', 'USAGE'))"));
+  if (!unrelated_roles.empty()) {
+    return make_error(
+        StatusCode::kFailedPrecondition,
+        "the role of --from cannot end the sessions of {}: end them, or grant it pg_signal_backend",
+        unrelated_roles);
+  }
+  ASSIGN_OR_RETURN(const std::string superusers, list_role_names("is_protected"));
+  if (!superusers.empty())
+    fmt::print(stderr, "note: the sessions of these superusers continue, and must not write: {}\n",
+               superusers);
+  ASSIGN_OR_RETURN(reserved_process_ids_, source_database_.reserve_sessions(kChecksumSessionCount));
+  return OkStatus();
 }
 
 Status WriteBlock::begin(TimePoint deadline) const {
-  RETURN_IF_ERROR(run_with_state(kBegin));
-  ASSIGN_OR_RETURN(const std::string block_time, run_query(source_url_, "SELECT extract(epoch FROM now())"));
+  RETURN_IF_ERROR(run_with_state(fmt::format("{} {}", is_superuser_ ? kAddRecord : "", kClose)));
+  ASSIGN_OR_RETURN(const std::string block_time,
+                   run_query(source_database_, "SELECT extract(epoch FROM now())"));
   // A starting session reads its settings before it appears in pg_stat_activity, so two checks must agree.
   for (int empty_check_count = 0; empty_check_count < 2; std::this_thread::sleep_for(50ms)) {
-    ASSIGN_OR_RETURN(const std::string session_count,
-                     run_query(source_url_,
-                               "SELECT count(pg_terminate_backend(pid)) FROM pg_stat_activity "
-                               "WHERE datname = current_database() AND backend_type = 'client backend' "
-                               "AND extract(epoch FROM backend_start) < $1 AND pid <> pg_backend_pid()",
-                               {block_time}));
+    ASSIGN_OR_RETURN(
+        const std::string session_count,
+        run_query(
+            source_database_,
+            fmt::format("SELECT count(pg_terminate_backend(pid)) FROM ({}) AS client WHERE NOT is_protected "
+                        "AND (extract(epoch FROM backend_start) < $2) IS NOT FALSE",
+                        kClientSessions),
+            {reserved_process_ids_, block_time}));
     if (session_count != "0" && Clock::now() >= deadline)
       return make_error(StatusCode::kDeadlineExceeded, "{} sessions of the source have not ended",
                         session_count);
     empty_check_count = session_count == "0" ? empty_check_count + 1 : 0;
   }
   ASSIGN_OR_RETURN(const std::string prepared_names,
-                   run_query(source_url_,
+                   run_query(source_database_,
                              "SELECT string_agg(quote_literal(gid), ', ') FROM pg_prepared_xacts "
                              "WHERE database = current_database()"));
   if (prepared_names.empty()) return OkStatus();
@@ -87,24 +138,29 @@ Status WriteBlock::begin(TimePoint deadline) const {
 }
 
 Status WriteBlock::commit(std::string_view slot_name) const {
-  return run_with_state(fmt::format(kCommit, slot_name));
+  return run_with_state(is_superuser_ ? fmt::format(kCommit, slot_name) : std::string(kCheckIsClosed));
 }
 
 StatusOr<bool> WriteBlock::is_committed(const std::string& slot_name) const {
-  ASSIGN_OR_RETURN(const std::string result, run_query(source_url_, R"(
+  ASSIGN_OR_RETURN(const std::string result, run_query(source_database_, R"(
     SELECT 'baton_import.slot=' || $1 = ANY (setconfig) FROM pg_db_role_setting JOIN pg_database ON setdatabase = oid
     WHERE datname = current_database() AND setrole = 0 AND datconnlimit = 0)",
                                                        {slot_name}));
   return result == "t";
 }
 
-Status WriteBlock::undo() const { return run_with_state(kUndo); }
+Status WriteBlock::undo() const {
+  if (is_superuser_) return run_with_state(kUndo);
+  return run_query(source_database_, undo_statements_).status();
+}
 
-Status WriteBlock::remove_record() const { return run_with_state(kRemoveRecord); }
+Status WriteBlock::remove_record() const {
+  return is_superuser_ ? run_with_state(kRemoveRecord) : OkStatus();
+}
 
 Status WriteBlock::run_with_state(std::string_view statements) const {
   // The lock serializes cutovers. The commit must survive a crash of the source.
-  return run_query(source_url_,
+  return run_query(source_database_,
                    fmt::format("DO $$ DECLARE state record; cutover_id text = '{}'; BEGIN "
                                "PERFORM pg_advisory_xact_lock(hashtext('baton_import.cutover')); "
                                "SET LOCAL synchronous_commit = local; "

@@ -4,19 +4,24 @@
 
 #include "common/status.h"
 #include "common/units.h"
+#include "importer/source_database.h"
 
 namespace baton::importer {
 
 /// Stops the writes to the source database of a cutover.
 ///
-/// A parameter of that database records its original settings, and which cutover may restore them. A later
-/// cutover takes the block over, so neither a killed nor a concurrent one leaves wrong settings.
+/// If --from names a superuser, a parameter of that database records its original settings, and which cutover
+/// may restore them. A later cutover takes the block over, so neither a killed nor a concurrent one leaves
+/// wrong settings. Any other role can neither store that parameter nor connect to the closed database. It
+/// continues on reserved sessions and ends those of a concurrent cutover, so it needs no record.
 class WriteBlock {
  public:
-  explicit WriteBlock(std::string source_url);
+  static StatusOr<WriteBlock> create(const SourceDatabase& source_database);
 
+  /// Reserves the sessions that the cutover needs. Fails if it could not end those of another ordinary role.
+  [[nodiscard]] Status prepare();
   /// Returns the statements that restore the original settings.
-  [[nodiscard]] StatusOr<std::string> read_undo_statements() const;
+  [[nodiscard]] const std::string& get_undo_statements() const { return undo_statements_; }
   /// Closes the database to ordinary roles, makes it read-only by default and ends its sessions.
   [[nodiscard]] Status begin(TimePoint deadline) const;
   /// Fails unless the block has lasted since `begin`. Afterwards no cutover undoes it. `slot_name` identifies
@@ -30,11 +35,17 @@ class WriteBlock {
   [[nodiscard]] Status remove_record() const;
 
  private:
+  WriteBlock(SourceDatabase source_database, bool is_superuser);
+
   /// Runs PL/pgSQL `statements` that can use the record `state`.
   [[nodiscard]] Status run_with_state(std::string_view statements) const;
 
-  std::string source_url_;
+  SourceDatabase source_database_;
+  bool is_superuser_;
   std::string cutover_id_;
+  std::string undo_statements_;
+  /// An array literal.
+  std::string reserved_process_ids_ = "{}";
 };
 
 }  // namespace baton::importer

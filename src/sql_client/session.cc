@@ -73,9 +73,13 @@ StatusOr<Session> open_session(const std::string& url, const char* application_n
                                                nullptr};
   const std::array<const char*, 4> values = {"15", application_name, url.c_str(), nullptr};
   Session session(PQconnectdbParams(keywords.data(), values.data(), 1), PQfinish);
-  RETURN_IF_ERROR(run_statement(session.get(), kSessionSettings).status());
-  RETURN_IF_ERROR(run_statement(session.get(), kEncodingQuery).status());
+  RETURN_IF_ERROR(initialize_session(session.get()));
   return session;
+}
+
+Status initialize_session(PGconn* connection) {
+  RETURN_IF_ERROR(run_statement(connection, kSessionSettings).status());
+  return run_statement(connection, kEncodingQuery).status();
 }
 
 StatusOr<std::string> run_query(PGconn* connection, const std::string& statement,

@@ -24,6 +24,9 @@ using Session = std::shared_ptr<PGconn>;
 /// defined.
 StatusOr<Session> open_session(const std::string& url, const char* application_name = nullptr);
 
+/// Applies the settings of open_session.
+Status initialize_session(PGconn* connection);
+
 /// Runs one statement and returns the first value of its result. A connection failure is Unavailable; an SQL
 /// error is InvalidArgument.
 StatusOr<std::string> run_query(PGconn* connection, const std::string& statement,

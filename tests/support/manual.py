@@ -1,6 +1,18 @@
-"""Checks the links of the manual."""
+"""Reads the examples of the manual, and checks its links."""
 
 import re
+
+from support.cluster import REPOSITORY
+
+
+def list_examples(page):
+    """Returns (heading, script) for each shell block."""
+    examples, heading = [], ""
+    for match in re.finditer(r"^```(\w*)\n(.*?)^```|^#+ ([^\n]*)", (REPOSITORY / page).read_text(), re.M | re.S):
+        heading = match[3] or heading
+        if match[1] == "sh" and "./baton test" not in match[2]:
+            examples.append((heading, match[2]))
+    return examples
 
 
 def list_anchors(path):

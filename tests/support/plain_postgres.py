@@ -6,8 +6,11 @@ import shutil
 import tempfile
 from pathlib import Path
 
+from psycopg.conninfo import make_conninfo
+
 from support.addresses import BASE_PORT, reserve_loopback_host
 from support.cluster import POSTGRES_BIN_DIRECTORY, run_program
+from support.pgbench_tables import execute_on
 
 DEBIAN_BIN_DIRECTORY = Path("/usr/lib/postgresql/15/bin")
 
@@ -38,3 +41,13 @@ def run_plain_postgres(superuser, is_version_15=False, **settings):
             yield f"host={host} port={BASE_PORT} user={superuser} dbname=postgres"
         finally:
             run_server_program("pg_ctl", "-m", "immediate", "stop")
+
+
+@contextlib.contextmanager
+def run_managed_postgres(database_name, **options):
+    """Yields the URLs of a provider's superuser and of its customer `postgres`, which is no superuser."""
+    with run_plain_postgres("provider", wal_level="logical", **options) as server_url:
+        execute_on(server_url, "CREATE ROLE postgres LOGIN CREATEDB CREATEROLE REPLICATION")
+        execute_on(server_url, f"CREATE DATABASE {database_name} OWNER postgres")
+        provider_url = make_conninfo(server_url, dbname=database_name)
+        yield provider_url, make_conninfo(provider_url, user="postgres")

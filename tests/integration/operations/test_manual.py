@@ -7,22 +7,12 @@ import shutil
 import pytest
 
 from support.cluster import BATON, CLIENT_ENVIRONMENT, REPOSITORY, run_program
-from support.manual import list_broken_links
+from support.manual import list_broken_links, list_examples
 from support.waiting import wait_until
 
 # The other examples need several machines, or are the launcher's commands that run this test.
 LOCAL_PAGES = ["README.md", "docs/operations.md", "docs/clients.md", "docs/compatibility.md", "docs/formats/wal.md"]
 LOCAL_PAGES += ["docs/configuration/controller.md"]
-
-
-def list_examples(page):
-    """Returns (heading, script) for each shell block."""
-    examples, heading = [], ""
-    for match in re.finditer(r"^```(\w*)\n(.*?)^```|^#+ ([^\n]*)", (REPOSITORY / page).read_text(), re.M | re.S):
-        heading = match[3] or heading
-        if match[1] == "sh" and "./baton test" not in match[2]:
-            examples.append((heading, match[2]))
-    return examples
 
 
 def prepare_failure(cluster, heading):

@@ -150,6 +150,15 @@ def test_cutover_names_each_change_of_one_database(online_import, changed_index)
 
 
 @pytest.mark.parametrize("online_import", [17], indirect=True)
+def test_role_that_is_valid_until_infinity_equals_one_without_an_expiry(online_import):
+    source_url, url = online_import.start("CREATE ROLE clerk; CREATE ROLE intern")
+    execute_on(source_url, "ALTER ROLE clerk VALID UNTIL 'infinity'")
+    execute_on(url, "ALTER ROLE intern VALID UNTIL 'infinity'")
+
+    assert "has all data" in online_import.cut_over().stderr
+
+
+@pytest.mark.parametrize("online_import", [17], indirect=True)
 def test_cutover_compares_the_role_app_after_the_source_has_revoked_its_last_privilege(online_import):
     source_url, url = online_import.start(
         "CREATE ROLE app LOGIN; CREATE TABLE salary (id int PRIMARY KEY); GRANT SELECT ON salary TO app"

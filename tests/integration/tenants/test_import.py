@@ -56,7 +56,10 @@ def test_import_keeps_data_sort_order_grants_and_settings(shared_cluster, source
 
 def test_failed_import_leaves_no_tenant(shared_cluster, source_url):
     unreadable_url = shared_cluster.get_url() + "?dbname=legacy&options=-c%20baton.tenant%3Dmain"
-    for url, expected_text in [(unreadable_url, "permission denied"), (source_url + "&password=x", "password")]:
+    for url, expected_text in [
+        (unreadable_url, "needs SELECT on depot.parcel"),
+        (source_url + "&password=x", "password"),
+    ]:
         result = shared_cluster.run("tenant", "import", "failed", "--from", url, check=False)
         assert result.returncode == 1
         assert expected_text in result.stderr
@@ -151,12 +154,14 @@ def test_import_gives_the_sources_role_app_no_further_rows(shared_cluster):
     assert shared_cluster.query(query, name="shared_copy") == [(5, False)]
 
 
-def test_import_refuses_to_make_an_owner_a_superuser(shared_cluster):
+def test_import_makes_no_owner_a_superuser(shared_cluster):
     shared_cluster.create_tenant("managed")
     shared_cluster.query("ALTER ROLE app SUPERUSER", name="managed", admin=True)
     rename = "ALTER ROLE postgres RENAME TO provider; CREATE ROLE postgres; ALTER VIEW all_parcel OWNER TO postgres"
     shared_cluster.query(SECURED_SCHEMA + rename, name="managed")
 
-    result = shared_cluster.run("tenant", "import", "refused", "--from", shared_cluster.get_url("managed"), check=False)
+    result = shared_cluster.run("tenant", "import", "renamed", "--from", shared_cluster.get_url("managed"))
 
-    assert result.returncode == 1 and "row-level security: view public.all_parcel" in result.stderr
+    assert "the role postgres is named source_postgres" in result.stderr
+    query = "SELECT rolname, rolsuper FROM pg_class JOIN pg_roles r ON relowner = r.oid WHERE relname = 'all_parcel'"
+    assert shared_cluster.query(query, name="renamed") == [("source_postgres", False)]

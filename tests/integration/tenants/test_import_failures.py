@@ -175,6 +175,28 @@ def test_interrupted_cutover_restores_the_settings(shared_cluster, source_url, p
     assert shared_cluster.query("SELECT count(*), nextval('parcel_id_seq') FROM parcel", name="depot") == [(2, 3)]
 
 
+def test_owner_reopens_the_source_after_an_interrupted_and_a_killed_cutover(shared_cluster, source_url):
+    execute_on(source_url, "ALTER ROLE courier REPLICATION; ALTER TABLE parcel OWNER TO courier")
+    owner_url = make_conninfo(source_url, user="courier")
+    shared_cluster.run(*make_arguments("import", owner_url))
+    expected_settings = execute_on(source_url, READ_SETTINGS)
+    with hold_command(shared_cluster, "cutover", owner_url, "last_value") as (process, relay):
+        process.terminate()
+        relay.release()
+        assert "has its own settings again" in wait_for_failure(process)
+    assert execute_on(source_url, READ_SETTINGS) == expected_settings
+    with hold_command(shared_cluster, "cutover", owner_url, "last_value") as (process, _):
+        process.kill()
+        undo_statements = process.stderr.read().splitlines()[-1]
+
+    assert "run the statements that it printed" in run_cutover(shared_cluster, owner_url).stderr
+    execute_on(make_conninfo(owner_url, dbname="template1"), undo_statements)
+    assert execute_on(source_url, READ_SETTINGS) == expected_settings
+    execute_on(owner_url, "INSERT INTO parcel DEFAULT VALUES")
+    assert run_cutover(shared_cluster, owner_url).returncode == 0
+    assert shared_cluster.query("SELECT count(*), nextval('parcel_id_seq') FROM parcel", name="depot") == [(2, 3)]
+
+
 def test_failed_cutover_restores_the_settings_from_before_a_killed_one(shared_cluster, source_url):
     shared_cluster.run(*make_arguments("import", source_url))
     execute_on(source_url, "BEGIN; INSERT INTO parcel DEFAULT VALUES; PREPARE TRANSACTION 'pending'")

@@ -1,0 +1,34 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "importer/role_map.h"
+
+namespace baton::importer {
+
+/// The reasons for which an import or a cutover is refused.
+class Obstacles {
+ public:
+  /// Adds the message of a failed check.
+  void add_error(const Status& status);
+  /// Adds those of restoring a dump of the source, as the role of --from would take it.
+  void add_copy_obstacles(const SourceDatabase& source_database, const RoleMap& role_map);
+  /// Adds those for which a subscription would miss a change, or a cutover could not close the source.
+  void add_follow_obstacles(const SourceDatabase& source_database);
+  /// Adds those of creating the slots of an import and of its checksums.
+  void add_slot_obstacles(const SourceDatabase& source_database);
+  /// Fails, naming each obstacle.
+  [[nodiscard]] Status get_status() const;
+
+ private:
+  void add_rows(const SourceDatabase& source_database, const std::string& query);
+
+  std::vector<std::string> descriptions_;
+};
+
+/// Describes what an import from this source does not carry over or guarantee.
+StatusOr<std::vector<std::string>> list_limitations(const SourceDatabase& source_database,
+                                                    const RoleMap& role_map, bool follows_source);
+
+}  // namespace baton::importer
