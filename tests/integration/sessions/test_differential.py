@@ -145,6 +145,17 @@ def test_now_keeps_the_time_of_its_analysis(connect, shared_cluster):
         assert session.query("DISCARD PLANS; EXECUTE s") != expected
 
 
+@pytest.mark.parametrize(("own_role", "other_role"), [("origin", "replica"), ("replica", "origin")])
+def test_now_outlasts_the_replication_role_of_another_session(shared_cluster, own_role, other_role):
+    with shared_cluster.connect(admin=True) as session, shared_cluster.connect(admin=True) as other:
+        session.execute(f"SET session_replication_role = {own_role}")
+        session.execute("PREPARE s AS SELECT 'now'::timestamptz")
+        expected = session.execute("EXECUTE s").fetchall()
+        for scope in 5 * ["LOCAL"] + 5 * ["SESSION"]:
+            other.execute(f"BEGIN; SET {scope} session_replication_role = {other_role}; COMMIT")
+            assert session.execute("EXECUTE s").fetchall() == expected
+
+
 @pytest.mark.parametrize(
     "change",
     [
