@@ -22,9 +22,10 @@ from bench.comparison.peer import PeerSystem
 from bench.comparison.report import format_number, format_range
 from bench.comparison.soak_workload import SoakWorkload
 from bench.comparison.systems import BatonSystem
+from bench.support.commands import run_sql
 from bench.support.machines import Machines
 from bench.support.memory_groups import get_own_memory_group, limit_memory
-from bench.support.statistics import summarize_latencies, wait_until_machine_is_idle
+from bench.support.statistics import summarize_latencies, wait_until_disks_are_idle, wait_until_machine_is_idle
 
 MAX_LATENCY_MS = 100
 MAX_LATE_FRACTION = 0.001
@@ -160,6 +161,9 @@ def start_run(machines: Machines, text: str, options: argparse.Namespace, trials
         workload = SoakWorkload(url, data_mb * 2**20)
         if machines.is_first_client:
             workload.load_data()
+            if isinstance(system, PeerSystem):
+                run_sql(url, "-c", "CHECKPOINT")
+        wait_until_disks_are_idle()
         yield SoakRun(name, system, workload, options, trials)
 
 

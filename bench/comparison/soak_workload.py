@@ -19,6 +19,11 @@ MIX = {"write": (1, 20, 80), "read": (4, 50, 85)}
 # The scripts' prefix, pgbench's protocol, and the shares of the transactions and of the clients.
 CLIENT_CLASSES = [("", "prepared", 0.9, 0.625), ("orm_", "extended", 0.1, 0.375)]
 MIN_FREEZE_AGE = 100_000
+PARTITION_COUNT = 10
+LOAD_CONNECTION_COUNT = 4
+EVENT_QUERY = """SELECT number, number / 4, (1 + number % 4)::int, random(1, 1000),
+                        (SELECT payload FROM payload_pool WHERE id = 1 + (hashint8(number) & 4095)), now()
+                 FROM generate_series({first_id}::bigint, {last_id}) AS number"""
 
 
 @dataclass
@@ -26,12 +31,28 @@ class SoakWorkload:
     url: str
     data_bytes: int
 
+    def get_event_count(self) -> int:
+        return self.data_bytes // EVENT_BYTES // 40 * 40
+
     def list_variables(self, flag: str) -> list[str]:
-        parcel_count = self.data_bytes // EVENT_BYTES // 40 * 10
-        return [f"{flag}parcel_count={parcel_count}", f"{flag}event_count={4 * parcel_count}"]
+        return [f"{flag}parcel_count={self.get_event_count() // 4}", f"{flag}event_count={self.get_event_count()}"]
+
+    def load_partition(self, index: int) -> None:
+        """Old rows are frozen. Otherwise autovacuum would rewrite all of them during the first trials."""
+        row_count, table = self.get_event_count() // PARTITION_COUNT, f"scan_event_{index}"
+        query = EVENT_QUERY.format(first_id=index * row_count, last_id=(index + 1) * row_count - 1)
+        command = ["psql", "-Xq", "-c", f"COPY ({query}) TO STDOUT (FORMAT binary)", self.url]
+        with subprocess.Popen(command, stdout=subprocess.PIPE) as source:
+            statements = ["-c", f"TRUNCATE {table}", "-c", f"COPY {table} FROM STDIN (FORMAT binary, FREEZE)"]
+            run_sql(self.url, "--single-transaction", *statements, stdin=source.stdout)
+        if source.returncode:
+            raise subprocess.CalledProcessError(source.returncode, command)
 
     def load_data(self) -> None:
         run_sql(self.url, *self.list_variables("-v"), "-f", SQL_DIRECTORY / "schema.sql")
+        with ThreadPoolExecutor(LOAD_CONNECTION_COUNT) as pool:
+            list(pool.map(self.load_partition, range(PARTITION_COUNT)))
+        run_sql(self.url, "-c", "VACUUM (ANALYZE) scan_event")
 
     def get_integer(self, statement: str) -> int:
         return int(run_sql(self.url, "-c", statement))

@@ -5,15 +5,13 @@ import tempfile
 import time
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
-from pathlib import Path
 from typing import Any
 
 import psycopg
 
-from bench.support.statistics import Counters, get_quantile, read_machine_counters
+from bench.support.statistics import Counters, get_quantile, read_disk_counters, read_machine_counters
 
 SAMPLE_INTERVAL_SECONDS = 0.1
-SECTOR_MEGABYTES = 512 / 1e6
 HEADING = "cores, disk MB/s written/read/discarded, sync ms p90/max, rows per lookup, vacuums/analyzes, mean waiters"
 COUNTER_QUERY = """SELECT sum(idx_scan), sum(idx_tup_fetch), sum(autovacuum_count), sum(autoanalyze_count)
                    FROM pg_stat_user_tables"""
@@ -22,10 +20,7 @@ WAIT_QUERY = """SELECT coalesce(wait_event, 'CPU') FROM pg_stat_activity
 
 
 def read_counters(connection: psycopg.Connection[Any]) -> Counters:
-    disks = [path.read_text().split() for path in Path("/sys/block").glob("*/stat")]
-    counters = read_machine_counters()
-    for name, index in (("read", 2), ("written", 6), ("discarded", 13)):
-        counters[name] = SECTOR_MEGABYTES * sum(int(disk[index]) for disk in disks)
+    counters = read_machine_counters() | read_disk_counters()
     values = connection.execute(COUNTER_QUERY).fetchall()[0]
     return counters | dict(zip(("lookups", "rows", "vacuums", "analyzes"), map(float, values)))
 

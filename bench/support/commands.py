@@ -18,8 +18,8 @@ def run_command(*arguments: object, **options: Any) -> str:
     return str(result.stdout).strip()
 
 
-def run_sql(url: str, *arguments: object) -> str:
-    return run_command("psql", "-XqAt", "-v", "ON_ERROR_STOP=1", *arguments, url)
+def run_sql(url: str, *arguments: object, **options: Any) -> str:
+    return run_command("psql", "-XqAt", "-v", "ON_ERROR_STOP=1", *arguments, url, **options)
 
 
 def wait_until(condition: Callable[[], object], description: str, timeout_seconds: float = 120) -> None:

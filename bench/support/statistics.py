@@ -1,4 +1,4 @@
-"""Latency quantiles, and the machine's CPU and network counters."""
+"""Latency quantiles, and the machine's CPU, network and disk counters."""
 
 import os
 import time
@@ -8,6 +8,9 @@ from pathlib import Path
 QUANTILES = {"p50_ms": 0.5, "p99_ms": 0.99, "p999_ms": 0.999, "max_ms": 1.0}
 MAX_IDLE_WAIT_SECONDS = 5
 IDLE_CORE_COUNT = 1.5
+MAX_DISK_WAIT_SECONDS = 120
+IDLE_DISK_MEGABYTES_PER_SECOND = 20
+SECTOR_MEGABYTES = 512 / 1e6
 
 Counters = dict[str, float]
 
@@ -49,3 +52,21 @@ def wait_until_machine_is_idle() -> None:
     deadline = time.monotonic() + MAX_IDLE_WAIT_SECONDS
     while time.monotonic() < deadline and measure_machine_usage(0.2)["busy"] >= IDLE_CORE_COUNT:
         pass
+
+
+def read_disk_counters() -> Counters:
+    """Returns the megabytes that all disks have read, written and discarded."""
+    disks = [path.read_text().split() for path in Path("/sys/block").glob("*/stat")]
+    field_indexes = {"read": 2, "written": 6, "discarded": 13}
+    return {name: SECTOR_MEGABYTES * sum(int(disk[index]) for disk in disks) for name, index in field_indexes.items()}
+
+
+def wait_until_disks_are_idle() -> None:
+    """A bulk load leaves dirty pages, and a file system discards the blocks of deleted files in the background."""
+    os.sync()
+    deadline = time.monotonic() + MAX_DISK_WAIT_SECONDS
+    while time.monotonic() < deadline:
+        start_megabytes = sum(read_disk_counters().values())
+        time.sleep(2)
+        if sum(read_disk_counters().values()) - start_megabytes < 2 * IDLE_DISK_MEGABYTES_PER_SECOND:
+            return

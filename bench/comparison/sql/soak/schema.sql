@@ -22,9 +22,4 @@ CREATE TABLE scan_event (
 ) PARTITION BY RANGE (id);
 CREATE INDEX ON scan_event (courier_id, scanned_at);
 \ir rotate_partitions.sql
-SELECT format('INSERT INTO scan_event SELECT number, number / 4, 1 + number %% 4, random(1, 1000),'
-              ' (SELECT payload FROM payload_pool WHERE id = 1 + (hashint8(number) & 4095))'
-              ' FROM generate_series(%s, %s) AS number', first_id, least(first_id + 50000, :event_count) - 1)
-FROM generate_series(0, :event_count - 1, 50000) AS first_id \gexec
 VACUUM (ANALYZE) parcel, payload_pool;
-ANALYZE scan_event;
