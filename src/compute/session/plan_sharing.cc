@@ -11,9 +11,7 @@ extern "C" {
 #include "catalog/namespace.h"
 #include "catalog/pg_class_d.h"
 #include "catalog/pg_inherits.h"
-#include "commands/trigger.h"
 #include "tcop/utility.h"
-#include "utils/guc_hooks.h"
 #include "utils/inval.h"
 #include "utils/lsyscache.h"
 #include "utils/relcache.h"
@@ -54,7 +52,7 @@ std::vector<Oid> private_relations;
 bool has_private_partition_key = false;
 /// A private relation has changed, so it may have partitions that private_relations lacks.
 bool may_lack_partitions = false;
-/// How often DISCARD or a change of session_replication_role has discarded this backend's plans.
+/// How often a session has discarded this backend's plans.
 uint64_t discard_count = 0;
 ProcessUtility_hook_type previous_utility_hook = nullptr;
 
@@ -159,11 +157,6 @@ void process_utility(PlannedStmt* statement, const char* text, bool is_tree_read
   if (discards_plans) record_plan_discard(/*is_session_change=*/false);
 }
 
-void assign_replication_role(int value, void* extra) {
-  if (value != SessionReplicationRole) ++discard_count;
-  assign_session_replication_role(value, extra);
-}
-
 }  // namespace
 
 void init_plan_sharing() { previous_utility_hook = std::exchange(ProcessUtility_hook, process_utility); }
@@ -171,8 +164,6 @@ void init_plan_sharing() { previous_utility_hook = std::exchange(ProcessUtility_
 void install_plan_hooks() {
   session_hooks.hash_environment = hash_environment;
   session_hooks.add_private_entry = add_private_entry;
-  config_generic* replication_role = find_option("session_replication_role", false, false, FATAL);
-  reinterpret_cast<config_enum*>(replication_role)->assign_hook = assign_replication_role;
   CacheRegisterRelcacheCallback(reset_operator_caches, 0);
   CacheRegisterRelcacheCallback(detect_new_partitions, 0);
 }

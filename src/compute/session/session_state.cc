@@ -89,8 +89,6 @@ void install_stored_state() {
   attach_libraries();
   attach_settings();
   are_settings_attached = true;
-  // The switch of session_replication_role can have discarded the plans.
-  attach_caches();
   attach_named_statements();
   attach_random_state();
   PooledSessionSSL = attached_session->tls.ssl_version[0] != '\0' ? &attached_session->tls : nullptr;
