@@ -4,6 +4,7 @@ BATON_SEQUENCE_SEED_COUNT sets the number of sequences.
 """
 
 import contextlib
+import itertools
 import os
 import random
 import re
@@ -18,7 +19,8 @@ from support.computes import crash_primary
 from support.links import break_links
 from support.namespaces import needs_namespaces, run_in_namespaces
 from support.plain_postgres import run_plain_postgres
-from support.protocol_client import FLUSH, SYNC, ProtocolClient, encode_query, encode_statement
+from support.protocol_client import FLUSH, SYNC, ProtocolClient, encode_close, encode_query, encode_statement
+from support.storage import get_value
 from support.wire import encode_message
 
 SEED_COUNT = int(os.environ.get("BATON_SEQUENCE_SEED_COUNT", 3))
@@ -224,3 +226,46 @@ def test_replies_are_truthful_after_a_broken_link_at_each_message(expected_repli
         cluster.create_tenant("main")
         cluster.query(f"{CREATE_TABLE}; {CREATE_POLLING_WAIT_FUNCTION}")
         check_interrupted_sequences(cluster, expected_replies, seed, interrupt_links)
+
+
+def make_single_sync_pipeline(seed, session):
+    """Returns the messages of three transactions that each insert one row."""
+    generator, data = random.Random(seed), b""
+    for transaction in range(3):
+        statements = [f"INSERT INTO item VALUES ({session}, {transaction}) RETURNING transaction"]
+        statements.insert(generator.randrange(2), generator.choice(["SET work_mem = '5MB'", "SELECT 1"]))
+        for statement in ["BEGIN", *statements, "COMMIT"]:
+            data += encode_statement(statement) + generator.choice([b"", b"", FLUSH, encode_close("unused")])
+    return list(split_messages(data + SYNC))
+
+
+@pytest.mark.parametrize("seed", range(0, SEED_COUNT, 3))
+def test_transactions_that_share_a_sync_commit_once_after_a_crash_at_each_message(shared_cluster, plain_url, seed):
+    cluster, messages = shared_cluster, make_single_sync_pipeline(seed, 0)
+    with contextlib.closing(ProtocolClient(plain_url)) as client:
+        expected_reply = client.execute(b"".join(messages))
+    cluster.query(CREATE_TABLE)
+    with contextlib.ExitStack() as stack:
+        clients = [stack.enter_context(contextlib.closing(ProtocolClient(cluster.get_url()))) for _ in messages]
+        for session, client in enumerate(clients):
+            client.socket.sendall(b"".join(make_single_sync_pipeline(seed, session)[:session]))
+        time.sleep(0.5)  # The checks hold with any timing.
+        crash_primary(cluster)
+        observer, resumed_count = stack.enter_context(cluster.connect()), 0
+        statement = "SELECT array(SELECT transaction FROM item WHERE session = %s ORDER BY 1)"
+        for session, client in enumerate(clients):
+            had_commit = bool(get_value(observer, statement, [session]))
+            reply = []
+            with contextlib.suppress(ConnectionError):
+                reply = client.execute(b"".join(make_single_sync_pipeline(seed, session)[session:]))
+            shown_reply = list(itertools.takewhile(lambda message: message[0] != "E", reply))
+            assert shown_reply == expected_reply[: len(shown_reply)]
+            sqlstate = next((message[2] for message in reply if message[0] == "E"), None)
+            transactions, commit_count = get_value(observer, statement, [session]), reply.count(("C", b"COMMIT\0"))
+            if shown_reply == expected_reply or sqlstate in ("40001", "57P01"):
+                assert transactions == list(range(commit_count)), reply
+            else:
+                assert sqlstate in ("08007", None), reply
+                assert transactions == list(range(max(commit_count, len(transactions)))), reply
+            resumed_count += had_commit and shown_reply == expected_reply
+        assert resumed_count > 0
