@@ -5,6 +5,7 @@
 #include <thread>
 
 #include "compute/gateway/backend_io.h"
+#include "compute/gateway/deadlock_error.h"
 #include "compute/gateway/polling.h"
 #include "compute/gateway/repeated_reply.h"
 #include "compute/log/outside_effects.h"
@@ -73,6 +74,8 @@ void handle_session_signal(int /*signal_number*/) {
   } else if (is_request_canceled(*session)) {
     has_raised_cancel = true;
     StatementCancelHandler(SIGINT);
+  } else if (session->deadlocked_request_number == session->request_number) {
+    abort_own_lock_wait();
   }
 }
 
@@ -295,6 +298,7 @@ bool select_session() {
 bool prepare_command() {
   cancelable_offset.store(UINT64_MAX, std::memory_order_relaxed);
   has_raised_cancel.store(false, std::memory_order_relaxed);
+  clear_deadlock_error();
   const bool is_opening = select_session();
   command_offset = claimed_session->consumed_input_bytes;
   return is_opening;
@@ -350,6 +354,7 @@ void become_pooled_backend(BackendSlot& backend) {
   MyBackendType = B_BACKEND;
   session::init_pooled_backend(pool.role_oid, pool.database_oid);
   redirect_output(finish_request);
+  init_deadlock_error();
   on_proc_exit([](int /*code*/, Datum /*argument*/) { own_backend->has_exited_normally = true; }, 0);
 
   static const std::pair reserved_counts(SuperuserReservedConnections, ReservedConnections);

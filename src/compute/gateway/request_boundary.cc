@@ -9,6 +9,7 @@
 #include <utility>
 
 #include "common/bytes.h"
+#include "common/lost_transaction.h"
 #include "common/transaction_start.h"
 
 namespace baton::compute::gateway {
@@ -124,6 +125,13 @@ bool starts_with_two_phase_end(std::string_view input, StatementFinder find_stat
   if (input[0] != 'Q') consume_string(body);
   const std::string_view field = consume_string(body);
   return is_two_phase_end(input[0] == 'B' ? find_statement_text(field) : field);
+}
+
+bool starts_with_lost_transaction(std::string_view input) {
+  if (input.size() < kHeaderBytes || input[0] != 'Q') return false;
+  input.remove_prefix(kHeaderBytes);
+  const std::string_view text = consume_string(input);
+  return text == kLostTransactionQuery || text == kReportedLossQuery || text == kFailedTransactionQuery;
 }
 
 bool drops_unnamed_statement(std::string_view request) {

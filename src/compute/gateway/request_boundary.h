@@ -40,6 +40,9 @@ using StatementFinder = absl::FunctionRef<std::string_view(std::string_view name
 /// PREPARED.
 bool starts_with_two_phase_end(std::string_view input, StatementFinder find_statement_text);
 
+/// Returns whether `input` starts with a proxy's query that restores a transaction of an earlier compute.
+bool starts_with_lost_transaction(std::string_view input);
+
 /// Returns whether `request` starts with a Query or with a Parse of the unnamed statement.
 bool drops_unnamed_statement(std::string_view request);
 

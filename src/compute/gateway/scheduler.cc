@@ -181,6 +181,8 @@ void Scheduler::move_definition_requests(Pool& pool) {
     const bool is_reopening = is_new && slot.task == SessionTask::kOpen && slot.can_open_in_definition_pool;
     if (!is_reopening && !starts_with_definition_request(input) &&
         !starts_with_two_phase_end(input, find_text)) {
+      session.is_restoration |=
+          slot.task == SessionTask::kOpen ? slot.has_moved : starts_with_lost_transaction(input);
       pool.queue.push_back(session);
       continue;
     }
@@ -188,6 +190,29 @@ void Scheduler::move_definition_requests(Pool& pool) {
     enqueue_session(target_index, session.index, session.enqueue_time, session.timeout);
     release_pool(target_index);
   }
+}
+
+/// In PostgreSQL, a session that listens or has an open transaction would still have its process, and could
+/// end the prepared transaction for which all others wait.
+void Scheduler::resolve_deadlock(Pool& pool, TimePoint now) {
+  if (now < std::max(pool.next_deadlock_check_time, next_abort_time_)) return;
+  pool.next_deadlock_check_time = now + kDeadlockCheckInterval;
+  remove_claimed_sessions(pool);
+  // An idle listener is not worth a waiter's transaction.
+  const auto is_awaited_restoration = [&](const QueuedSession& session) {
+    return session.is_restoration && state_.sessions[session.index].received_input_bytes > 0;
+  };
+  const auto restoration = std::ranges::find_if(pool.queue, is_awaited_restoration);
+  if (restoration == pool.queue.end() || now - restoration->enqueue_time < kDeadlockTimeout) return;
+  const std::vector<uint32_t> waiter_indexes = host_.list_deadlocked_backends();
+  if (waiter_indexes.empty()) return;
+  withdraw_sessions(pool);
+  std::ranges::stable_partition(pool.queue, is_awaited_restoration);
+  // The youngest waiter has lost the least work. A backend of this pool needs no restart.
+  host_.abort_lock_wait(std::ranges::max(waiter_indexes, {}, [&](uint32_t index) {
+    return std::pair(backends_[index].pool_index == pool.index, backends_[index].change_time);
+  }));
+  next_abort_time_ = now + kDeadlockCheckInterval;
 }
 
 void Scheduler::expire_sessions(Pool& pool, TimePoint now) {
@@ -219,7 +244,9 @@ TimePoint Scheduler::dispatch_sessions(TimePoint now) {
   // This appends to active_pools_.
   for (size_t index = 0, pool_count = active_pools_.size(); index < pool_count; ++index) {
     Pool& pool = *active_pools_[index];
-    if (now - pool.limit_time < kObservationLifetime) move_definition_requests(pool);
+    if (now - pool.limit_time >= kObservationLifetime) continue;
+    move_definition_requests(pool);
+    resolve_deadlock(pool, now);
   }
   // At the backend limit, the smallest pool gets the next free slot. Equal pools get it in round-robin order.
   std::ranges::sort(active_pools_, {}, [](const Pool* pool) {

@@ -40,6 +40,11 @@ class Scheduler {
     virtual BackendWait get_backend_wait(uint32_t backend_index) = 0;
     /// Returns the text of a withdrawn session's prepared statement `name`, or an empty string.
     virtual std::string_view find_statement_text(uint32_t session_index, std::string_view name) = 0;
+    /// Returns the backends of all open transactions if each waits for a lock, and a prepared transaction may
+    /// be the holder. Otherwise the result is empty.
+    virtual std::vector<uint32_t> list_deadlocked_backends() = 0;
+    /// Fails the backend's statement with 40P01, if it still waits for a lock.
+    virtual void abort_lock_wait(uint32_t backend_index) = 0;
     /// These end a session that has left the queue, because no backend can start or after its timeout.
     virtual void reject_session(uint32_t session_index, std::string_view error_response) = 0;
     virtual void expire_session(uint32_t session_index, bool are_backends_busy) = 0;
@@ -67,6 +72,10 @@ class Scheduler {
   static constexpr Duration kIdleTimeout = 20s;
   /// For this long, a claim or the backend limit shows that a pool's queue waits for busy backends.
   static constexpr Duration kObservationLifetime = 1s;
+  /// After this wait at the backend limit, the restoration of a moved session may abort a lock waiter.
+  static constexpr Duration kDeadlockTimeout = 2s;
+  /// Covers the transfer of the victim's backend to another pool.
+  static constexpr Duration kDeadlockCheckInterval = 500ms;
   /// After this wait in a polled run queue, this many sleeping backends at a time are woken.
   static constexpr Duration kPolledWakeDelay = 300us;
   static constexpr size_t kPolledWakeCount = 2;
@@ -119,6 +128,8 @@ class Scheduler {
     Duration timeout;
     /// move_definition_requests() has left it in this queue.
     bool is_inspected = false;
+    /// It restores a moved session that then keeps its backend, so it cannot use the pool for definitions.
+    bool is_restoration = false;
   };
 
   struct Pool {
@@ -140,6 +151,7 @@ class Scheduler {
     TimePoint limit_time;
     /// When PostgreSQL last had no free connection for it.
     TimePoint refusal_time;
+    TimePoint next_deadlock_check_time;
     /// The permanent error of its last start, or empty.
     std::string start_error;
     PollingPolicy polling_policy;
@@ -159,6 +171,7 @@ class Scheduler {
   void publish_sessions(Pool& pool);
   void withdraw_sessions(Pool& pool);
   void move_definition_requests(Pool& pool);
+  void resolve_deadlock(Pool& pool, TimePoint now);
   void expire_sessions(Pool& pool, TimePoint now);
   Load measure_load(Pool& pool, TimePoint now);
   /// Sets PoolSlot::is_polled and returns it.
@@ -186,6 +199,7 @@ class Scheduler {
   IndexAllocator pool_allocator_;
   IndexAllocator backend_allocator_;
   TimePoint next_start_time_;
+  TimePoint next_abort_time_;
   /// When a backend that had started last exited.
   TimePoint exit_time_;
   TimePoint next_cleanup_time_ = TimePoint::max();

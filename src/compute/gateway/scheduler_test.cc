@@ -33,6 +33,8 @@ class SchedulerTest : public testing::Test, public Scheduler::Host {
   std::string_view find_statement_text(uint32_t /*session_index*/, std::string_view /*name*/) override {
     return {};
   }
+  std::vector<uint32_t> list_deadlocked_backends() override { return deadlocked_backends; }
+  void abort_lock_wait(uint32_t backend_index) override { aborted_backends.push_back(backend_index); }
   void reject_session(uint32_t session_index, std::string_view error_response) override {
     rejections[session_index] = error_response;
   }
@@ -78,6 +80,8 @@ class SchedulerTest : public testing::Test, public Scheduler::Host {
   uint32_t next_session_index = 0;
   std::vector<uint32_t> starting_backends;
   std::set<uint32_t> blocked_backends;
+  std::vector<uint32_t> deadlocked_backends;
+  std::vector<uint32_t> aborted_backends;
   BackendWait blocked_wait = BackendWait::kOther;
   std::map<uint32_t, Command> commands;
   std::map<uint32_t, std::string> rejections;
@@ -310,6 +314,32 @@ TEST_F(SchedulerTest, FailedGrowthEndsNoSession) {
   scheduler.handle_exit(1, "out of memory", now);
   EXPECT_THAT(rejections, IsEmpty());
   EXPECT_EQ(claim_session(0), 1);
+}
+
+TEST_F(SchedulerTest, AbortsYoungestLockWaiterOnlyForDeadlockedRestoration) {
+  enqueue_sessions(pool, 10);
+  grow_to_backend_limit();
+  const auto wait_for_deadlock_check = [&] {
+    for (const TimePoint deadline = now + Scheduler::kDeadlockTimeout + 10ms; now < deadline;) advance_time();
+  };
+  deadlocked_backends = {0, 5, 2};
+  const uint32_t listener_index = next_session_index;
+  sessions[listener_index].task = SessionTask::kOpen;
+  sessions[listener_index].has_moved = true;
+  enqueue_sessions(pool, 1);
+  wait_for_deadlock_check();
+  EXPECT_THAT(aborted_backends, IsEmpty());
+
+  sessions[listener_index].received_input_bytes = 30;
+  deadlocked_backends.clear();
+  advance_time(Scheduler::kDeadlockCheckInterval);
+  EXPECT_THAT(aborted_backends, IsEmpty());
+
+  deadlocked_backends = {0, 5, 2};
+  advance_time(Scheduler::kDeadlockCheckInterval);
+  EXPECT_EQ(claim_session(5), listener_index);
+  advance_time(Scheduler::kDeadlockCheckInterval);
+  EXPECT_THAT(aborted_backends, ElementsAre(5));
 }
 
 TEST_F(SchedulerTest, PauseWithdrawsExactlyTheUnclaimedSessions) {

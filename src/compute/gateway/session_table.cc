@@ -14,6 +14,7 @@
 #include "compute/postgres_api.h"
 
 extern "C" {
+#include "access/twophase.h"
 #include "catalog/pg_authid_d.h"
 }
 
@@ -148,6 +149,7 @@ Status SessionTable::open_session(Origin origin, const link::Message& message) {
   if (request.backend_timeout_ms() != 0) session->backend_timeout = request.backend_timeout_ms() * 1ms;
   SessionSlot& slot = shared_state.sessions[session->index];
   slot.request_number = request.next_request_number();
+  slot.has_moved = !request.state_entries().empty();
   slot.can_open_in_definition_pool =
       session::is_moved_and_unpinned(session::view_entries(request.state_entries()));
   slot.lost_transaction_mode = request.transaction_mode();
@@ -164,7 +166,7 @@ void SessionTable::move_session(Session& session, Origin origin) {
   session.origin = origin;
   session.owed_credit_bytes = 0;
   slot.consumed_input_bytes = slot.received_input_bytes = slot.pipelined_input_bytes = 0;
-  slot.canceled_request_number = kNoRequest;
+  slot.canceled_request_number = slot.deadlocked_request_number = kNoRequest;
   slot.reported_transaction_mode = 0;
   slot.send_limit_bytes = slot.sent_bytes + link::kWindowBytes;
   link::append_reply(
@@ -206,7 +208,7 @@ SessionTable::Session* SessionTable::create_session(Origin origin, const link::M
   slot.read_slot_mask = slot.pipelined_input_bytes = 0;
   slot.lost_request_number = kNoRequest;
   slot.send_limit_bytes = link::kWindowBytes;
-  slot.canceled_request_number = kNoRequest;
+  slot.canceled_request_number = slot.deadlocked_request_number = kNoRequest;
   slot.input.reset_positions();
 
   Session& session = *sessions_[index];
@@ -387,6 +389,24 @@ void SessionTable::destroy_session(Session& session) {
   scheduler_.release_pool(session.pool_index);
   session_allocator_.free_index(session.index);
   sessions_[session.index].reset();
+}
+
+std::vector<uint32_t> SessionTable::list_deadlocked_backends() {
+  if (max_prepared_xacts == 0) return {};
+  std::vector<uint32_t> waiter_indexes;
+  for (const uint32_t index : scheduler_.get_backend_indexes()) {
+    const Session* session = sessions_by_backend_[index];
+    if (session == nullptr || session->phase != Phase::kActive) continue;
+    if (!BackendTable::is_waiting_for_lock(index)) return {};
+    waiter_indexes.push_back(index);
+  }
+  return waiter_indexes;
+}
+
+void SessionTable::abort_lock_wait(uint32_t backend_index) {
+  SessionSlot& slot = shared_state.sessions[sessions_by_backend_[backend_index]->index];
+  slot.deadlocked_request_number = slot.request_number.load();
+  BackendTable::interrupt_backend(backend_index);
 }
 
 void SessionTable::reject_session(uint32_t session_index, std::string_view error_response) {

@@ -97,6 +97,8 @@ class SessionTable final : Scheduler::Host {
   std::string_view find_statement_text(uint32_t session_index, std::string_view name) override {
     return session::find_statement_text(shared_state.sessions[session_index].handle, name);
   }
+  std::vector<uint32_t> list_deadlocked_backends() override;
+  void abort_lock_wait(uint32_t backend_index) override;
   void reject_session(uint32_t session_index, std::string_view error_response) override;
   void expire_session(uint32_t session_index, bool are_backends_busy) override;
 

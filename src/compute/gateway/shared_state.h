@@ -29,6 +29,8 @@ struct alignas(kCacheLineBytes) SessionSlot {
   uint64_t consumed_input_bytes;
   uint64_t sent_bytes;
   SessionTask task;
+  /// With kOpen: the session comes from another compute.
+  bool has_moved;
   /// With kOpen: the session has moved here, so it runs no login trigger, and no LISTEN pins its backend.
   bool can_open_in_definition_pool;
   /// What the proxy has been told on its current link, or 0.
@@ -54,6 +56,8 @@ struct alignas(kCacheLineBytes) SessionSlot {
   std::atomic<bool> is_closed;
   /// The session must end at once.
   std::atomic<bool> is_terminated;
+  /// The request whose lock wait must fail with 40P01, or kNoRequest.
+  std::atomic<uint64_t> deadlocked_request_number;
   /// The client may never get the replies from this request on. kNoRequest while it is connected.
   std::atomic<uint64_t> lost_request_number;
   /// The value of `sent_bytes` at which the backend waits for credit.

@@ -4,6 +4,7 @@ import contextlib
 import time
 
 import pytest
+from psycopg.pq import DiagnosticField
 
 from support.libpq_requests import read_result, send_query
 from support.links import get_proxy_parameters
@@ -79,3 +80,38 @@ def test_moved_session_with_a_pinning_setting_leaves_the_reserved_backend_free(n
         coordinator.execute("COMMIT PREPARED 'order'")
 
         assert [read_result(waiter).command_status for waiter in waiters] == [b"UPDATE 1"] * len(waiters)
+
+
+@pytest.mark.parametrize("statement", ["BEGIN; SELECT 1", "LISTEN orders"], ids=["lost_transaction", "listener"])
+def test_moved_session_takes_the_backend_of_one_lock_waiter(new_cluster, statement):
+    cluster, name = new_cluster, "shop"
+    cluster.start("--proxies", 2, node_options={"proxy-2.wait_limit": "60s"})
+    cluster.create_tenant(name, settings={"max_connections": BACKEND_LIMIT, "max_prepared_transactions": 1})
+    with contextlib.ExitStack() as stack:
+        coordinator = ProtocolClient(cluster.get_url(name), **get_proxy_parameters(cluster, name, 0))
+        stack.callback(coordinator.close)
+        waiter_parameters = get_proxy_parameters(cluster, name, 1)
+        waiters = [
+            stack.enter_context(contextlib.closing(cluster.connect(name, **waiter_parameters)))
+            for _ in range(BACKEND_LIMIT + 2)
+        ]
+        coordinator.query("CREATE TABLE stock AS SELECT 0 AS quantity")
+        coordinator.query("BEGIN; UPDATE stock SET quantity = 100; PREPARE TRANSACTION 'order'")
+        coordinator.query(statement)
+        primary_pid = cluster.wait_for_primary(name)["primary"]["pid"]
+        with contextlib.ExitStack() as freeze:
+            # proxy-1 cannot reopen the coordinator's session before the waiters have every backend.
+            freeze.callback(resume_processes, freeze_tree(cluster.get_node("proxy-1")["pid"]))
+            kill_trees([primary_pid]) if statement.startswith("BEGIN") else cluster.run("tenant", "swap", name)
+            for waiter in waiters:
+                send_query(waiter, "UPDATE stock SET quantity = quantity + 1")
+            wait_until(lambda: "remaining connection slots" in cluster.read_tenant_log(name), "the backend limit")
+
+        coordinator.socket.settimeout(12)
+        if statement.startswith("BEGIN"):
+            coordinator.query("ROLLBACK")
+        coordinator.query("COMMIT PREPARED 'order'")
+
+        sqlstates = [read_result(waiter).error_field(DiagnosticField.SQLSTATE) for waiter in waiters]
+        assert [sqlstate for sqlstate in sqlstates if sqlstate] == [b"40P01"]
+        assert cluster.query("TABLE stock", name=name) == [(100 + len(waiters) - 1,)]
