@@ -1,6 +1,7 @@
 #include "compute/storage/storage_quota.h"
 
 #include <atomic>
+#include <utility>
 
 #include "common/units.h"
 #include "compute/log/irreversible_changes.h"
@@ -14,7 +15,7 @@ extern "C" {
 #include "access/xact.h"
 #include "libpq/auth.h"
 #include "storage/spin.h"
-#include "tcop/pquery.h"
+#include "tcop/utility.h"
 #include "utils/fmgrprotos.h"
 }
 
@@ -39,14 +40,38 @@ struct QuotaState {
 QuotaState* state = nullptr;
 int quota_mb = 0;
 bool has_exemption = false;
+ProcessUtility_hook_type previous_utility_hook = nullptr;
+/// The trigger depth of the innermost utility statement, or -1 unless that frees space.
+int freeing_trigger_depth = -1;
+
+int get_trigger_depth() { return DatumGetInt32(DirectFunctionCall1(pg_trigger_depth, 0)); }
 
 /// These statements write new relations or catalog rows in order to free space.
-bool is_freeing_space() {
-  if (AmAutoVacuumWorkerProcess()) return true;
-  if (ActivePortal == nullptr || DatumGetInt32(DirectFunctionCall1(pg_trigger_depth, 0)) > 0) return false;
-  const CommandTag tag = ActivePortal->commandTag;
+bool can_free_space(CommandTag tag) {
   return tag == CMDTAG_VACUUM || tag == CMDTAG_TRUNCATE_TABLE || tag == CMDTAG_REINDEX ||
          tag == CMDTAG_CLUSTER || std::string_view(GetCommandTagName(tag)).starts_with("DROP ");
+}
+
+void track_utility_statement(PlannedStmt* statement, const char* query, bool is_tree_read_only,
+                             ProcessUtilityContext context, ParamListInfo parameters,
+                             QueryEnvironment* environment, DestReceiver* destination,
+                             QueryCompletion* completion) {
+  const int outer_depth = freeing_trigger_depth;
+  freeing_trigger_depth = can_free_space(CreateCommandTag(statement->utilityStmt)) ? get_trigger_depth() : -1;
+  PG_TRY();
+  {
+    (previous_utility_hook != nullptr ? previous_utility_hook : standard_ProcessUtility)(
+        statement, query, is_tree_read_only, context, parameters, environment, destination, completion);
+  }
+  PG_FINALLY();
+  {
+    freeing_trigger_depth = outer_depth;
+  }
+  PG_END_TRY();
+}
+
+bool is_freeing_space() {
+  return AmAutoVacuumWorkerProcess() || freeing_trigger_depth == get_trigger_depth();
 }
 
 Measurement measure_storage() {
@@ -65,6 +90,7 @@ void init_storage_quota() {
   DefineCustomIntVariable("baton.storage_quota", "Limit on the size of all logged relations.", "0 is none.",
                           &quota_mb, 0, 0, INT_MAX, PGC_SIGHUP, GUC_UNIT_MB, nullptr, nullptr, nullptr);
   register_shared_state("baton storage quota", &state);
+  previous_utility_hook = std::exchange(ProcessUtility_hook, track_utility_statement);
   RegisterXactCallback([](XactEvent, void*) { has_exemption = false; }, nullptr);
   RegisterSubXactCallback(
       [](SubXactEvent, SubTransactionId, SubTransactionId, void*) { has_exemption = false; }, nullptr);
