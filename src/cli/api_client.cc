@@ -15,6 +15,7 @@ namespace {
 constexpr Duration kFlushTimeout = 1h;
 constexpr int kWaitSeconds = 20;
 constexpr size_t kMinAttemptCount = 3;
+constexpr int kUnavailableStatus = 503;
 
 std::string get_variable(const char* name) {
   const char* value = getenv(name);
@@ -25,7 +26,7 @@ proto::ApiRequest make_request(const std::string& method, const std::string& pat
   proto::ApiRequest request;
   request.set_method(method);
   request.set_path(path);
-  request.set_client_address(fmt::format("{}@{}", getuid(), asio::ip::host_name()));
+  request.set_client_address(get_client_address());
   if (method == "GET" || method == "DELETE") {
     http::Fields query;
     for (const auto& [name, value] : arguments.items())
@@ -52,9 +53,15 @@ StatusOr<Json> parse_response(const proto::ApiResponse& response) {
 
 }  // namespace
 
+std::vector<std::string> list_api_urls() {
+  return absl::StrSplit(get_variable("BATON_URL"), ',', absl::SkipEmpty());
+}
+
+std::string get_client_address() { return fmt::format("{}@{}", getuid(), asio::ip::host_name()); }
+
 StatusOr<ApiClient> ApiClient::open(const std::filesystem::path& directory) {
   ApiClient client;
-  client.urls_ = absl::StrSplit(get_variable("BATON_URL"), ',', absl::SkipEmpty());
+  client.urls_ = list_api_urls();
   if (client.urls_.empty()) {
     ASSIGN_OR_RETURN(client.cluster_, ClusterClient::open(directory));
     return client;
@@ -109,10 +116,8 @@ StatusOr<proto::ApiResponse> ApiClient::exchange_once(const proto::ApiRequest& r
       .idle_timeout = timeout};
   if (!request.idempotency_key().empty()) message.headers["idempotency-key"] = request.idempotency_key();
   const StatusOr<http::Response> reply = http_client_->send(message);
-  if (!reply.ok()) {
-    std::ranges::rotate(urls_, urls_.begin() + 1);
-    return reply.status();
-  }
+  if (!reply.ok() || reply->status == kUnavailableStatus) std::ranges::rotate(urls_, urls_.begin() + 1);
+  RETURN_IF_ERROR(reply.status());
   proto::ApiResponse response;
   response.set_status(reply->status);
   response.set_body(reply->body);
@@ -123,10 +128,16 @@ StatusOr<Json> ApiClient::exchange_request(const proto::ApiRequest& request) {
   const bool starts_operation = !request.idempotency_key().empty();
   // Without a controller at this point, the request is certain to have no effect.
   if (cluster_) RETURN_IF_ERROR(cluster_->find_live_address("controller").status());
+  const bool is_repeatable = starts_operation || request.method() == "GET";
+  // A request that is sent only once must go to a controller that answers.
+  if (!is_repeatable && urls_.size() > 1) RETURN_IF_ERROR(send_request("GET", "/v1/openapi.json").status());
   for (size_t attempt = 1;; ++attempt) {
     const StatusOr<proto::ApiResponse> response = exchange_once(request);
+    // Another controller may have a current catalog.
+    if (response.ok() && response->status() == kUnavailableStatus && is_repeatable && attempt < urls_.size())
+      continue;
     if (response.ok()) return parse_response(*response);
-    if ((!starts_operation && request.method() != "GET") ||
+    if ((!is_repeatable && !request.path().ends_with("/flush")) ||
         attempt >= std::max(kMinAttemptCount, urls_.size()) ||
         (cluster_ && !cluster_->find_live_address("controller").ok())) {
       return starts_operation

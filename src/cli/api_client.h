@@ -39,4 +39,9 @@ class ApiClient {
 /// Returns the path of a tenant's route.
 std::string make_tenant_path(const std::string& name, std::string_view suffix = "");
 
+/// Returns the entries of $BATON_URL.
+std::vector<std::string> list_api_urls();
+/// Identifies this user and machine in the audit log.
+std::string get_client_address();
+
 }  // namespace baton::cli

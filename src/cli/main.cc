@@ -3,6 +3,7 @@
 #include <csignal>
 #include <cstdio>
 
+#include "cli/command_audit.h"
 #include "cli/commands.h"
 #include "common/version.h"
 
@@ -49,7 +50,7 @@ int run_command(int argument_count, char** arguments) {
     }
     return app.exit(error) == 0 ? 0 : kUsageExitStatus;
   }
-  const baton::Status status = command_line.selected_action();
+  const baton::Status status = run_audited_command(app, command_line);
   if (!status.ok()) fmt::print(stderr, "baton: {}\n", status);
   return status.ok() ? 0 : 1;
 }

@@ -2,10 +2,13 @@
 
 import itertools
 import json
+import random
 import re
+import threading
 from datetime import datetime, timedelta
 
 import jsonschema
+import psutil
 import pytest
 
 from support.api import ApiClient
@@ -237,6 +240,52 @@ def test_operation_survives_its_controller_and_runs_once(new_cluster):
     wait_until(lambda: len(list_stored_timelines(cluster)) == 2, "the removal of the interrupted timeline")
 
 
+def test_token_can_do_everything_while_controllers_are_killed(new_cluster, tmp_path):
+    cluster = new_cluster
+    cluster.start("--controllers=3")
+    client = ApiClient(cluster, "admin", "shop")
+    environment = CLIENT_ENVIRONMENT | {"BATON_TOKEN": client.token}
+    urls = cluster.run("api", "url", "--all").stdout.strip().split(",")
+    generator = random.Random(0)
+
+    def run_command(*arguments, max_kill_delay=0.1):
+        """Kills the controller that BATON_URL lists first, before or during the command."""
+        index = generator.randrange(len(urls))
+        environment["BATON_URL"] = ",".join(urls[index:] + urls[:index])
+        process = psutil.Process(cluster.get_node(f"controller-{index + 1}")["pid"])
+        killer = threading.Timer(generator.uniform(0, max_kill_delay), process.kill)
+        killer.start()
+        if max_kill_delay == 0:
+            wait_until(lambda: cluster.get_node(f"controller-{index + 1}")["state"] == "down", "the crash")
+        output = run_program(BATON, "--dir", tmp_path, *arguments, env=environment).stdout.strip()
+        killer.join()
+        wait_until(lambda: cluster.get_node(f"controller-{index + 1}")["state"] == "down", "the crash")
+        cluster.start_node(f"controller-{index + 1}")
+        return output
+
+    run_command("tenant", "create", "shop", "--storage-quota=1GB", "--memory=64MB..1GB")
+    url = run_command("tenant", "url", "shop")
+    run_sql(url, "CREATE TABLE item (id int)")
+    time_text = insert_item(url, 1)
+    insert_item(url, 2)
+    run_sql(url, "SELECT pg_sleep(1.5)")
+    assert "pg_sleep" in run_command("tenant", "queries", "shop")
+    run_command("tenant", "branch", "shop", "preview", "--expires=1h")
+    changes = [["set", "work_mem=9MB"], ["split"], ["restore", "--at", time_text], ["delete"], ["undelete"]]
+    for command, *arguments in [*changes, ["flush"], ["logs"], ["events"], ["show"]]:
+        run_command("tenant", command, "shop", *arguments)
+    # A client cannot repeat these, so they report an error if their controller is killed during the request.
+    for arguments in (["tenant", "swap", "shop"], ["token", "create", "ci", "--allow=read"], ["token", "revoke", "ci"]):
+        run_command(*arguments, max_kill_delay=0)
+
+    assert list_items(url) == [1] and list_items(run_command("tenant", "url", "preview")) == [1, 2]
+    assert [tenant["name"] for tenant in json.loads(run_command("tenant", "list", "--json"))] == ["preview", "shop"]
+    assert json.loads(run_command("usage", "--tenant=shop", "--json"))[0]["wal_bytes"] > 0
+    entries = json.loads(run_command("audit", "--tenant=shop", "--json"))
+    operations = [(entry["action"], entry["result"]) for entry in entries if " " not in entry["action"]]
+    assert operations == [(action, "ok") for action, *_ in [["create"], *changes]]
+
+
 def test_audit_log_outlives_its_tenant_and_etcd(new_cluster):
     cluster = new_cluster
     cluster.start(node_options={"controller.audit_upload_interval": "1s"})
@@ -244,6 +293,10 @@ def test_audit_log_outlives_its_tenant_and_etcd(new_cluster):
     client.fetch_result("PATCH", "/v1/tenants/main", {"cpu_weight": 50, "rotate_passwords": True})
     password = re.search(":([^:]*)@", client.fetch_result("GET", "/v1/tenants/main/url")["url"])[1]
     assert client.get_status("DELETE", "/v1/tenants/main") == 403
+    cluster.run("tenant", "url", "main", "--admin")
+    assert cluster.run("tenant", "swap", "main", f"--agent={password}", check=False).returncode == 1
+    cluster.run("psql", "main", "-c", f"SELECT '{password}'")
+    cluster.run("node", "drain", "agent-1", "--cancel")
     cluster.run("tenant", "delete", "main", "--purge")
 
     entries = run_json(cluster, "audit", "--tenant=main", "--since=1h")
@@ -252,12 +305,16 @@ def test_audit_log_outlives_its_tenant_and_etcd(new_cluster):
         (client.name, "set", "ok"),
         (client.name, f"GET {TENANT}/url", "ok"),
         (client.name, f"DELETE {TENANT}", "permission_denied"),
+        ("(cluster secret)", "baton tenant url --admin", "ok"),
+        ("(cluster secret)", "baton tenant swap --agent", "invalid_argument"),
+        ("(cluster secret)", "baton psql", "ok"),
         ("(cluster secret)", "purge", "ok"),
     ]
+    assert len({entry["tenant_id"] for entry in entries}) == 1
     assert {"field": "cpu_weight", "old": 100, "new": 50} in entries[1]["changes"]
     assert entries[1]["address"].startswith("127.")
     text = cluster.run("audit", "--json").stdout
-    assert password not in text and client.token not in text
+    assert password not in text and client.token not in text and "baton node drain agent-1 --cancel" in text
     wait_until(lambda: not list_etcd_keys(cluster, "/baton/audit/"), "the upload of the entries")
     cluster.wipe_nodes(["etcd-1"])
     wait_until(lambda: cluster.run("catalog", "restore", check=False).returncode == 0, "the restoration")
