@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "compute/shared_memory.h"
+#include "compute/storage/file_cache.h"
 
 #include "compute/worker_sleep.h"
 
@@ -31,10 +32,25 @@ constexpr int kKernelPageBytes = 4096;
 constexpr size_t kKernelPagesPerBuffer = BLCKSZ / kKernelPageBytes;
 /// Per chunk of evicted pages, which limits the writes to the file cache to 128 MB/s.
 constexpr Duration kEvictionPause = 8ms;
+constexpr Duration kMaxCountInterval = 2s;
+
+struct ExpiryState {
+  std::atomic<int> used_buffer_count;
+  /// Of all processes, since the last pass.
+  std::atomic<Duration::rep> read_wait_ticks;
+};
 
 int min_buffer_count = 0;
 int window_seconds = 0;
-std::atomic<int>* used_buffer_count = nullptr;
+double max_wait_percent = 0;
+ExpiryState* expiry_state = nullptr;
+
+int count_used_buffers() {
+  int used_count = 0;
+  for (int index = 0; index < NBuffers; ++index)
+    used_count += (pg_atomic_read_u32(&GetBufferDescriptor(index)->state) & BM_TAG_VALID) != 0;
+  return used_count;
+}
 
 char* get_buffer_memory(int index) { return BufferBlocks + size_t{BLCKSZ} * index; }
 
@@ -58,6 +74,8 @@ void evict_page(BufferDesc* descriptor) {
   if (is_locked) {
     FlushOneBuffer(buffer);
     LWLockRelease(content_lock);
+    // The cache would otherwise admit only as many pages as it has recently been asked for.
+    record_random_read();
     if (buffer_eviction_hook != nullptr) buffer_eviction_hook(descriptor, /*from_ring=*/false);
   }
   ReleaseBuffer(buffer);
@@ -86,25 +104,23 @@ void free_buffers(int start_index, int end_index) {
 
 class BufferExpiry {
  public:
-  void run_pass() {
-    // The previous count may lag the growth since then, which only delays an eviction.
-    surplus_count_ = *used_buffer_count - min_buffer_count;
-    int used_count = 0;
+  void run_pass(Duration interval) {
+    const Duration wait_time(expiry_state->read_wait_ticks.exchange(0));
+    is_aging_ = 100 * to_seconds(wait_time) <= max_wait_percent * to_seconds(interval);
+    surplus_count_ = expiry_state->used_buffer_count - min_buffer_count;
     for (int index = 0; index < NBuffers; index += kChunkBufferCount) {
       const int previous_surplus_count = surplus_count_;
-      used_count += expire_chunk(index, std::min(index + kChunkBufferCount, NBuffers));
+      expire_chunk(index, std::min(index + kChunkBufferCount, NBuffers));
       CHECK_FOR_INTERRUPTS();
       if (surplus_count_ != previous_surplus_count)
         pg_usleep(kEvictionPause / 1us * (previous_surplus_count - surplus_count_) / kChunkBufferCount);
     }
-    *used_buffer_count = used_count;
     // This process handles no invalidation, so it must not keep the files of unlogged relations open.
     smgrdestroyall();
   }
 
  private:
-  /// Returns the count of the range's buffers that still have memory.
-  int expire_chunk(int start_index, int end_index) {
+  void expire_chunk(int start_index, int end_index) {
     std::array<unsigned char, kChunkBufferCount * kKernelPagesPerBuffer> residency{};
     if (mincore(get_buffer_memory(start_index), size_t{BLCKSZ} * (end_index - start_index),
                 residency.data()) != 0)
@@ -114,17 +130,14 @@ class BufferExpiry {
     };
     // An eviction can raise an error, which would not release the pins of pin_empty_buffer.
     for (int index = start_index; index < end_index; ++index) {
-      if (is_resident(index)) expire_page(index);
+      if (is_aging_ && is_resident(index)) expire_page(index);
     }
-    int used_count = 0;
     int pinned_start_index = start_index;
     for (int index = start_index; index < end_index; ++index) {
       if (is_resident(index) && pin_empty_buffer(GetBufferDescriptor(index))) continue;
-      used_count += is_resident(index);
       free_buffers(std::exchange(pinned_start_index, index + 1), index);
     }
     free_buffers(pinned_start_index, end_index);
-    return used_count;
   }
 
   void expire_page(int index) {
@@ -139,6 +152,8 @@ class BufferExpiry {
   std::vector<uint8_t> idle_pass_counts_ = std::vector<uint8_t>(NBuffers);
   /// The used buffers beyond baton.min_buffers.
   int surplus_count_ = 0;
+  /// Otherwise the pass only releases the buffers of dropped pages.
+  bool is_aging_ = true;
 };
 
 }  // namespace
@@ -151,18 +166,20 @@ extern "C" PGDLLEXPORT void baton_expire_buffers(Datum /*argument*/) {
   BackgroundWorkerInitializeConnection(nullptr, nullptr, 0);
   CreateAuxProcessResourceOwner();
   BufferExpiry expiry;
+  TimePoint start_time = Clock::now();
+  TimePoint end_time = start_time;
+  const auto get_delay = [&] { return end_time + 1000ms * window_seconds / kPassesPerWindow - Clock::now(); };
   while (true) {
-    expiry.run_pass();
-    const TimePoint end_time = Clock::now();
-    const auto get_delay = [&] {
-      return end_time + 1000ms * window_seconds / kPassesPerWindow - Clock::now();
-    };
-    for (Duration delay = get_delay(); delay > 0ms; delay = get_delay()) {
-      sleep_in_worker(delay + 1ms);
-      if (!ConfigReloadPending) continue;
+    expiry_state->used_buffer_count = count_used_buffers();
+    sleep_in_worker(std::clamp<Duration>(get_delay() + 1ms, 0ms, kMaxCountInterval));
+    if (ConfigReloadPending) {
       ConfigReloadPending = false;
       ProcessConfigFile(PGC_SIGHUP);
     }
+    if (get_delay() > 0ms) continue;
+    const TimePoint previous_start_time = std::exchange(start_time, Clock::now());
+    expiry.run_pass(start_time - previous_start_time);
+    end_time = Clock::now();
   }
 }
 
@@ -174,7 +191,11 @@ void init_buffer_expiry() {
   DefineCustomIntVariable("baton.working_set_window", "How long an unused page stays in memory.",
                           "It applies to a tenant with a memory range.", &window_seconds, 300, 1,
                           7 * 24 * 3600, PGC_SIGHUP, GUC_UNIT_S, nullptr, nullptr, nullptr);
-  register_shared_state("baton buffer expiry", &used_buffer_count);
+  DefineCustomRealVariable("baton.working_set_wait_percent",
+                           "No page expires while reads take more than this share of the time.",
+                           "The waits of concurrent statements add up.", &max_wait_percent, 1, 0, 1e6,
+                           PGC_SIGHUP, 0, nullptr, nullptr, nullptr);
+  register_shared_state("baton buffer expiry", &expiry_state);
   if (!is_buffer_expiry_enabled()) return;
   BackgroundWorker worker = {.bgw_name = "baton buffer expiry",
                              .bgw_type = "baton buffer expiry",
@@ -189,6 +210,10 @@ void init_buffer_expiry() {
 // A larger kernel page would contain several buffers.
 bool is_buffer_expiry_enabled() { return min_buffer_count > 0 && getpagesize() == kKernelPageBytes; }
 
-uint64_t get_used_buffers_bytes() { return uint64_t{BLCKSZ} * *used_buffer_count; }
+void record_read_wait(Duration duration) {
+  if (!AmAutoVacuumWorkerProcess()) expiry_state->read_wait_ticks += duration.count();
+}
+
+uint64_t get_used_buffers_bytes() { return uint64_t{BLCKSZ} * expiry_state->used_buffer_count; }
 
 }  // namespace baton::compute

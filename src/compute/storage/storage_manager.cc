@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <cstring>
 
+#include "compute/buffer_expiry.h"
 #include "compute/log/unlogged_creations.h"
 #include "compute/storage/file_cache.h"
 #include "compute/storage/fork_sizes.h"
@@ -244,7 +245,10 @@ void read_blocks(SMgrRelation relation, ForkNumber fork_number, BlockNumber firs
   if (is_local(relation)) return mdreadv(relation, fork_number, first_block, buffers, block_count);
   const ForkId fork = make_fork_id(relation, fork_number);
   prefetch_next_partitions(fork, first_block);
+  const bool is_timed = is_buffer_expiry_enabled();
+  const TimePoint start_time = is_timed ? Clock::now() : TimePoint();
   read_pages(fork, {first_block, block_count}, buffers);
+  if (is_timed) record_read_wait(Clock::now() - start_time);
   if (first_block == 0 && fork_number == MAIN_FORKNUM && !storage.is_replica)
     restore_exact_sequence_value(static_cast<char*>(buffers[0]));
   // Page servers return zeros beyond the end, so no other page costs a request for the size.

@@ -11,7 +11,9 @@ const std::set<std::string> kUnprivilegedOptions = {
     "memory_limit_bytes", "settings",          "reset_settings",        "project",
     "is_protected",       "expires_at_us",     "min_memory_bytes"};
 /// None of them runs code, names a file or changes how a superuser's session resolves names.
-const std::set<std::string> kUnprivilegedParameters = {"datestyle",
+const std::set<std::string> kUnprivilegedParameters = {"baton.working_set_wait_percent",
+                                                       "baton.working_set_window",
+                                                       "datestyle",
                                                        "default_statistics_target",
                                                        "default_transaction_isolation",
                                                        "effective_cache_size",

@@ -176,10 +176,15 @@ def test_session_that_needs_its_compute_prevents_a_suspension(shared_cluster, st
         connection.execute("SELECT 1")
 
 
-def test_idle_sessions_outlast_a_suspension(shared_cluster):
-    cluster = shared_cluster
+def test_idle_sessions_outlast_a_suspension(new_cluster):
+    cluster = new_cluster
+    cluster.start("--proxies=2")
     cluster.create_tenant("pooled")
-    with cluster.connect("pooled") as connection, cluster.connect("pooled") as other_connection:
+    ports = psycopg.conninfo.conninfo_to_dict(cluster.get_url("pooled"))["port"].split(",")
+    with (
+        cluster.connect("pooled", host=cluster.host, port=ports[0]) as connection,
+        cluster.connect("pooled", host=cluster.host, port=ports[1]) as other_connection,
+    ):
         connection.execute("SET work_mem = '7MB'; PREPARE get_setting AS SELECT current_setting('work_mem')")
         cluster.run("tenant", "set", "pooled", "--suspend-after=1s")
         term = wait_for_suspension(cluster, "pooled")
