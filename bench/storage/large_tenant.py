@@ -63,7 +63,7 @@ class Benchmark:
         self.fleet, self.machines, self.options = fleet, fleet.machines, options
         self.has_clients = self.machines.is_primary
         self.url = fleet.start_system()
-        self.history = ParcelHistory(options.size_gb * 1e9)
+        self.history = ParcelHistory(options.size_gb * 1e9, options.sessions)
         self.write_count = 0
 
     def get_tenant(self) -> Any:
@@ -211,7 +211,7 @@ class Benchmark:
 
     def run_amcheck(self, _: Report) -> None:
         url = self.fleet.run_cli("tenant", "url", TENANT, "--admin")
-        run_command("pg_amcheck", "--install-missing", "--heapallindexed", "--jobs=4", url)
+        run_command("pg_amcheck", "--install-missing", "--heapallindexed", f"--jobs={self.options.sessions}", url)
 
     def run_phases(self) -> None:
         if self.has_clients:
@@ -241,6 +241,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("settings", nargs="*", metavar="KEY=VALUE", help="a parameter, ROLE.KEY or retention")
     parser.add_argument("--size-gb", type=float, default=1)
     parser.add_argument("--max-shard-mb", type=int, default=200)
+    parser.add_argument("--sessions", type=int, default=6, help="that load and verify the rows")
     parser.add_argument("--rate", type=int, default=2000, help="transactions/s of the parcel load")
     parser.add_argument("--seconds", type=int, default=30, help="of the steady load")
     parser.add_argument("--minio", type=Path, help="MinIO's server program, which replaces the blob role")

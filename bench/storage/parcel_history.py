@@ -10,7 +10,6 @@ EVENTS_PER_PARCEL = 6
 # Three events fill a page. The remainder is the parcel's row and the index entries.
 BYTES_PER_PARCEL = EVENTS_PER_PARCEL // 3 * 8192 + 550
 BATCH_PARCEL_COUNT = 1000
-SESSION_COUNT = 6
 
 LOAD_BATCH = f"""
     WITH scanned AS (
@@ -44,17 +43,17 @@ def run_batch(url: str, template: str, index: int) -> str:
     return run_sql(url, "-c", template.format(id_range=id_range))
 
 
-def run_batches(url: str, template: str, indexes: range) -> list[str]:
-    with ThreadPoolExecutor(SESSION_COUNT) as executor:
-        return list(executor.map(functools.partial(run_batch, url, template), indexes))
-
-
 class ParcelHistory:
-    def __init__(self, size_bytes: float) -> None:
+    def __init__(self, size_bytes: float, session_count: int) -> None:
+        self.session_count = session_count
         self.batch_count = int(size_bytes / BYTES_PER_PARCEL / BATCH_PARCEL_COUNT) + 1
         self.parcel_count = self.batch_count * BATCH_PARCEL_COUNT
         # By batch. They are computed from the events as inserted, not as read back.
         self.checksums: list[str] = []
+
+    def run_batches(self, url: str, template: str, indexes: range) -> list[str]:
+        with ThreadPoolExecutor(self.session_count) as executor:
+            return list(executor.map(functools.partial(run_batch, url, template), indexes))
 
     def create_tables(self, url: str) -> None:
         run_sql(url, f"-vparcel_count={self.parcel_count}", "-vseed=0.5", "-f", WORKLOAD_DIRECTORY / "schema.sql")
@@ -62,14 +61,14 @@ class ParcelHistory:
 
     def load_events(self, url: str, end_fraction: float) -> None:
         indexes = range(len(self.checksums), round(end_fraction * self.batch_count))
-        self.checksums += run_batches(url, LOAD_BATCH, indexes)
+        self.checksums += self.run_batches(url, LOAD_BATCH, indexes)
 
     def count_writes(self, url: str) -> int:
         return int(run_sql(url, "-c", "SELECT sum(scan_count) FROM parcel")) - EVENTS_PER_PARCEL * self.parcel_count
 
     def verify_rows(self, url: str) -> None:
         event_count = 0
-        for index, result in enumerate(run_batches(url, VERIFY_BATCH, range(self.batch_count))):
+        for index, result in enumerate(self.run_batches(url, VERIFY_BATCH, range(self.batch_count))):
             checksum, later_count, has_expected_keys = result.split("|")
             if checksum != self.checksums[index] or has_expected_keys != "t":
                 raise RuntimeError(
