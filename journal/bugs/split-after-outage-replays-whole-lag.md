@@ -13,4 +13,4 @@ after a crash then took 22 s instead of 0.7 s.
 
 **Cost.** A split waits for the upload. After 60 s, it continues in the background.
 
-**Test.** `tests/integration/storage/test_split_after_outage.py`. Without the fix, the new shards started 23 MB behind.
+**Test.** `tests/integration/storage/test_split_with_upload_backlog.py`. Without the fix, the new shards started 23 MB behind.

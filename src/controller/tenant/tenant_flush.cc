@@ -20,16 +20,23 @@ constexpr Duration kSharedLayerDiscoveryDelay = 5s;
 constexpr Duration kManifestCheckTimeout = 5s;
 constexpr Duration kRollbackRepairTimeout = 20s;
 
+/// Fails if the owner has meanwhile ingested more than `max_backlog_bytes` beyond its uploaded layers.
 Task<Status> upload_shard(Cluster* cluster, proto::TenantRecord tenant, int shard_index, Lsn lsn,
-                          Duration timeout) {
+                          Duration timeout, uint64_t max_backlog_bytes = UINT64_MAX) {
   proto::FlushTimelineRequest request;
   request.set_timeline(tenant.timeline());
   request.mutable_shard()->set_index(shard_index);
   request.mutable_shard()->set_count(tenant.shards_size());
   request.set_lsn(lsn.value);
-  const auto reply = co_await cluster->call_node<proto::TimelineStatus>(
-      tenant.shards(shard_index).pageservers(0), request, timeout);
-  co_return reply.status();
+  const std::string& owner_id = tenant.shards(shard_index).pageservers(0);
+  CO_ASSIGN_OR_RETURN(const auto status,
+                      co_await cluster->call_node<proto::TimelineStatus>(owner_id, request, timeout));
+  const uint64_t backlog_bytes =
+      status.ingested_lsn() - std::min(status.ingested_lsn(), status.uploaded_lsn());
+  if (backlog_bytes <= max_backlog_bytes) co_return OkStatus();
+  co_return make_error(StatusCode::kUnavailable,
+                       "{} has yet to upload backlog_bytes={} of shard {}, above max_backlog_bytes={}",
+                       owner_id, backlog_bytes, shard_index, max_backlog_bytes);
 }
 
 Task<Status> attempt_flush(Cluster* cluster, proto::TenantRecord original, Lsn lsn) {
@@ -74,12 +81,13 @@ Task<StatusOr<std::vector<ShardCheck>>> check_shards(Cluster* cluster, proto::Te
 
 }  // namespace
 
-Task<Status> upload_ingested_pages(Cluster* cluster, proto::TenantRecord tenant, Duration timeout) {
+Task<Status> upload_ingested_pages(Cluster* cluster, proto::TenantRecord tenant, Duration timeout,
+                                   uint64_t max_backlog_bytes) {
   CO_ASSIGN_OR_RETURN(const std::vector<ShardCheck> checks, co_await check_shards(cluster, tenant));
   std::vector<Task<Status>> uploads;
   for (int index = 0; index < tenant.shards_size(); ++index) {
     if (const std::optional<Lsn> lsn = checks[index].owner_ingested_lsn)
-      uploads.push_back(upload_shard(cluster, tenant, index, *lsn, timeout));
+      uploads.push_back(upload_shard(cluster, tenant, index, *lsn, timeout, max_backlog_bytes));
   }
   for (const Status& status : co_await await_all(std::move(uploads))) CO_RETURN_IF_ERROR(status);
   co_return OkStatus();

@@ -8,8 +8,10 @@ namespace baton::controller {
 /// Returns once everything that was committed before the call is in object storage, as WAL and as pages.
 Task<StatusOr<proto::Empty>> flush_tenant(Cluster* cluster, proto::FlushTenantRequest request);
 
-/// Has each shard's owner upload what it has ingested. Owners that do not answer are skipped.
-Task<Status> upload_ingested_pages(Cluster* cluster, proto::TenantRecord tenant, Duration timeout);
+/// Has each shard's owner upload what it has ingested. Owners that do not answer are skipped. Returns
+/// Unavailable if writers have meanwhile left an owner with more than `max_backlog_bytes` of WAL to upload.
+Task<Status> upload_ingested_pages(Cluster* cluster, proto::TenantRecord tenant, Duration timeout,
+                                   uint64_t max_backlog_bytes);
 
 struct ShardCheck {
   bool has_found_rollback = false;

@@ -11,6 +11,8 @@ using proto::TenantRecord;
 
 constexpr Duration kRequestTimeout = 60s;
 constexpr Duration kKeeperTimeout = 3s;
+/// Twice the backlog above which the owners have the writers throttled while a split is pending.
+constexpr uint64_t kMaxReplayBytes = 128 * kMiB;
 /// Obsolete shards serve computes that have not yet learned of the split.
 constexpr Duration kRetirementDelay = 30s;
 
@@ -49,7 +51,7 @@ Task<Status> split_manifests(Cluster* cluster, TenantRecord tenant) {
     if (tenant.timeline() != request.timeline() || tenant.pending_shard_count() != request.new_shard_count())
       co_return absl::CancelledError("another operation has ended the split");
     // The new shards start from the uploaded layers, and computes wait while they replay the rest.
-    CO_RETURN_IF_ERROR(co_await upload_ingested_pages(cluster, tenant, kRequestTimeout));
+    CO_RETURN_IF_ERROR(co_await upload_ingested_pages(cluster, tenant, kRequestTimeout, kMaxReplayBytes));
     co_return (co_await cluster->call_any_pageserver<proto::Empty>(tenant, request, kRequestTimeout))
         .status();
   });

@@ -340,6 +340,17 @@ class IngestTask {
     progress_.set_restart_lsn(restart_lsn.value);
     progress_.set_uploaded_lsn(timeline_.layers.get_uploaded_lsn().value);
     reader_.report_progress(progress_);
+    if (timeline_.is_uploading_for_split()) report_child_progress();
+  }
+
+  /// A child of the pending split would start at the end of the uploaded layers. Reporting that as its
+  /// position limits the writers to the upload rate, like any page server that is behind.
+  void report_child_progress() {
+    proto::ReaderProgress progress = progress_;
+    progress.mutable_shard()->set_index(timeline_.key.shard.index + timeline_.key.shard.count);
+    progress.mutable_shard()->set_count(2 * timeline_.key.shard.count);
+    progress.set_applied_lsn(progress.uploaded_lsn());
+    reader_.report_progress(progress);
   }
 
   void detach_if_idle() {

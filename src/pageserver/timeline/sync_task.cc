@@ -23,6 +23,8 @@ constexpr Duration kKeeperTimeout = 2s;
 constexpr Duration kMaxReaderGracePeriod = 10s;
 /// The layers of one manifest write are uploaded concurrently.
 constexpr size_t kUploadBatchLayerCount = 8;
+/// Before a split, writers are limited to the upload rate only while a batch ends at least every 3 s.
+constexpr uint64_t kSplitUploadBatchBytes = 48 * kMiB;
 /// Replicas and base backups read WAL from the start of a PostgreSQL segment.
 constexpr uint64_t kWalSegmentBytes = 16 * kMiB;
 
@@ -214,10 +216,14 @@ class SyncTask {
     const uint64_t rate_bytes = is_keeping_up ? timeline_->transfer_rate.get_limit_bytes(Clock::now()) : 0;
     std::vector<Run> runs;
     std::vector<Task<StatusOr<LayerPtr>>> uploads;
+    const uint64_t max_batch_bytes =
+        timeline_->is_uploading_for_split() ? kSplitUploadBatchBytes : UINT64_MAX;
+    uint64_t batch_bytes = 0;
     for (const RunPtr& run : timeline_->layers.get_local_runs()) {
-      if (uploads.size() >= kUploadBatchLayerCount) break;
+      if (uploads.size() >= kUploadBatchLayerCount || batch_bytes >= max_batch_bytes) break;
       runs.push_back(*run);
       for (const LayerPtr& layer : run->layers) {
+        batch_bytes += layer->info.size_bytes();
         const std::string object_key =
             make_layer_key(to_string(key_), {run->end_lsn, owner_.get_generation()}, layer->info.id());
         uploads.push_back(run_remote([this, layer, object_key, is_keeping_up, rate_bytes] {

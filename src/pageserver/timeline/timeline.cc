@@ -73,6 +73,10 @@ bool Timeline::is_idle() const {
   return (role == Role::kUnassigned || !is_writer_active) && Clock::now() - last_activity_time >= timeout;
 }
 
+bool Timeline::is_uploading_for_split() const {
+  return tenant->pending_shard_count() != 0 && get_role() == Role::kOwner && !sync.is_object_storage_failing;
+}
+
 bool Timeline::has_pending_work() const {
   if (!layers.get_frozen_memtables().empty() || run_change_count != persisted_change_count) return true;
   if (sync.is_rolled_back || sync.is_running || is_warming || compaction.is_waiting ||

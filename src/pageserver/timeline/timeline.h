@@ -101,6 +101,8 @@ struct Timeline : std::enable_shared_from_this<Timeline> {
   [[nodiscard]] Role get_role() const { return pageserver::get_role(*tenant, key.shard, context.node_id); }
   /// The role by which the shard is cached.
   [[nodiscard]] Role get_cache_role() const { return is_move_target ? Role::kFollower : get_role(); }
+  /// A pending split waits for this node's uploads, and they succeed.
+  [[nodiscard]] bool is_uploading_for_split() const;
   /// Whether neither a writer nor a reader has been active for the idle timeout.
   [[nodiscard]] bool is_idle() const;
   /// Whether detaching would abandon data that is only in memory, an upload or a job.
