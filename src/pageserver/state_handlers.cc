@@ -114,10 +114,11 @@ class StateHandlers {
       }
       state = request.is_replica() ? timeline->ingester->get_replica_state()
                                    : timeline->ingester->get_primary_state();
-      // The checkpoint shows whether this is the timeline's first term.
-      if (!request.is_replica() && may_lack_commits(*timeline->tenant) &&
-          timeline->ingester->get_checkpoint_redo_lsn() < Lsn(timeline->tenant->start_lsn()))
-        state = wal::skip_xid_epochs(*state);
+      // The checkpoint shows whether a term has started since that position.
+      const proto::TenantRecord& tenant = *timeline->tenant;
+      const Lsn discarded_lsn(may_lack_commits(tenant) ? tenant.start_lsn() : tenant.restored_lsn());
+      if (!request.is_replica() && timeline->ingester->get_checkpoint_redo_lsn() < discarded_lsn)
+        state = wal::skip_xid_epochs(*state, tenant.former_timelines_size());
       requirements_file = timeline->ingester->get_file_content(wal::kRequirementsFile);
       co_return OkStatus();
     }));

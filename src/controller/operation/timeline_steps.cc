@@ -50,6 +50,7 @@ Transition commit_replacement(const StepContext& context) {
   if (context.operation.has_restore()) replaced.mutable_history_end()->set_time_us(observations.time_us);
   transition.deletions.push_back(make_deletion(replaced));
   adopt_successor(*transition.tenant, observations);
+  transition.tenant->set_restored_lsn(observations.plan.start_lsn());
   if (context.operation.has_recovery()) {
     (*transition.tenant->mutable_settings())[kDataLostAfterParameter] =
         to_string(Lsn(observations.plan.start_lsn()));
@@ -72,6 +73,9 @@ Action advance_creation(const StepContext& context) {
   transition.operation.set_step(Operation::DONE);
   transition.tenant = context.observations.plan;
   transition.tenant->set_state(TenantRecord::ACTIVE);
+  const proto::CreateTenantRequest& request = context.operation.creation();
+  if (request.is_undeletion() && (request.has_source_lsn() || request.has_source_time_us()))
+    transition.tenant->set_restored_lsn(transition.tenant->start_lsn());
   return transition;
 }
 

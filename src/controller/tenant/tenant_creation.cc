@@ -96,6 +96,7 @@ Task<Status> plan_record(Cluster* cluster, proto::CreateTenantRequest request, s
     tenant.set_source_name(creation.source->source_name());
     // A tenant from a backup can be protected.
     tenant.set_is_protected(creation.source->is_protected());
+    tenant.set_restored_lsn(creation.source->restored_lsn());
     *tenant.mutable_former_timelines() = creation.source->former_timelines();
     tenant.add_former_timelines(creation.source->timeline());
     *tenant.mutable_parent_timelines() = creation.source->parent_timelines();

@@ -233,11 +233,18 @@ StatusOr<Startup> build_startup(const StartupState& state, const PageReader& rea
                           : build_primary_startup(state, read_pages, scope);
 }
 
-std::shared_ptr<const StartupState> skip_xid_epochs(const StartupState& state) {
-  constexpr uint64_t kSkippedXidCount = uint64_t{2} << 32;
+std::shared_ptr<const StartupState> skip_xid_epochs(const StartupState& state, uint64_t timeline_index) {
+  // The ranges repeat, because a branch begins again at timeline_index 0 with the epoch of its source.
+  constexpr uint64_t kEpochsPerRange = 64;
+  constexpr uint64_t kEpochsPerCycle = 1024 * kEpochsPerRange;
+  const uint64_t old_epoch = state.cluster.control.checkPointCopy.nextXid.value >> 32;
+  // The discarded history may have continued into the next range.
+  const uint64_t min_epoch = old_epoch + kEpochsPerRange / 2;
+  const uint64_t new_epoch = min_epoch + (timeline_index * kEpochsPerRange - min_epoch) % kEpochsPerCycle;
+  const uint64_t skipped_xid_count = (new_epoch - old_epoch) << 32;
   const auto result = std::make_shared<StartupState>(state);
-  result->cluster.control.checkPointCopy.nextXid.value += kSkippedXidCount;
-  result->cluster.reserved_xid_limit += kSkippedXidCount;
+  result->cluster.control.checkPointCopy.nextXid.value += skipped_xid_count;
+  result->cluster.reserved_xid_limit += skipped_xid_count;
   result->cluster.rename_two_phase_files();
   return result;
 }

@@ -41,10 +41,10 @@ StatusOr<Startup> build_startup(const StartupState& state, const PageReader& rea
 StatusOr<std::string> create_template(const PostgresRuntime& runtime,
                                       const std::filesystem::path& scratch_directory, VersionSink& sink);
 
-/// Returns a primary's `state` with the same 32-bit transaction ids, two epochs later. PostgreSQL then
-/// reports no status for any earlier id, or for the next 2^32 ids, which a lost continuation of the log may
-/// have used.
-std::shared_ptr<const StartupState> skip_xid_epochs(const StartupState& state);
+/// Returns a primary's `state` with the same 32-bit transaction ids in a later epoch, so that PostgreSQL
+/// reports no status for an id of a discarded history. The tenant's timelines differ in `timeline_index`, and
+/// get separate ranges of epochs even if they start from the same state.
+std::shared_ptr<const StartupState> skip_xid_epochs(const StartupState& state, uint64_t timeline_index);
 
 bool has_unlogged_relations(const StartupState& state);
 

@@ -42,6 +42,33 @@ def test_restore_keeps_url_options_and_restore_points_and_can_be_undone(shared_c
         assert list_items(url) == [1, 2, 3]
 
 
+def test_no_history_assigns_a_transaction_id_of_a_discarded_one(shared_cluster):
+    def roll_back_transaction():
+        run_sql(url, "DO $$ BEGIN FOR i IN 1..3000 LOOP PERFORM pg_current_xact_id(); ROLLBACK; END LOOP; END $$")
+        with psycopg.connect(url) as connection, connection.transaction(force_rollback=True):
+            return connection.execute("SELECT pg_current_xact_id()::text").fetchone()[0]
+
+    url = create_item_tenant(shared_cluster, "skipping")
+    point = insert_item(url, 1)
+    xids = [roll_back_transaction()]
+    for commands in [
+        [("restore", "--at", point)],
+        [("restore", "--at", point)],
+        [("restore", "--undo")],
+        [("delete",), ("undelete", "--at", point)],
+    ]:
+        for command, *flags in commands:
+            shared_cluster.run("tenant", command, "skipping", *flags)
+        url = shared_cluster.get_url("skipping")
+        xids.append(roll_back_transaction())
+        assert run_sql(url, f"SELECT pg_xact_status('{xids[0]}')") is None
+    assert len({int(xid) >> 32 for xid in xids}) == len(xids)
+
+    shared_cluster.run("tenant", "delete", "skipping")
+    shared_cluster.run("tenant", "undelete", "skipping")
+    assert run_sql(url, f"SELECT pg_xact_status('{xids[-1]}')") == "aborted" and list_items(url) == [1]
+
+
 @pytest.mark.parametrize(
     "flags, status, message",
     [("--at=2001-01-01", 1, "before"), ("--at=FF/0", 1, "beyond"), ("--undo", 1, "no restore"), ("--json", 2, "--at")],
