@@ -10,6 +10,9 @@ from bench.fleet.commands import Fleet, make_parser, measure_seconds
 from bench.fleet.density import measure_idle_usage, print_step
 
 POLL_SECONDS = 1
+SETTLING_SECONDS = 10
+# Covers the interval of the controller's scan of all tenants.
+IDLE_SECONDS = 30
 
 
 def measure_repair(fleet: Fleet, node_id: str) -> dict[str, float]:
@@ -41,7 +44,9 @@ def main() -> None:
         names = [f"tenant{first_index + index}" for index in range(arguments.step)]
         seconds = measure_seconds(lambda: fleet.create_tenants(names, [], concurrency=8))
         print_step(f"creations_per_s_from_{first_index}", round(len(names) / seconds, 1))
-    print_step("idle_usage", measure_idle_usage(fleet))
+        if first_index == 0 or first_index + arguments.step >= arguments.tenants:
+            time.sleep(SETTLING_SECONDS)
+            print_step(f"idle_usage_at_{first_index + arguments.step}", measure_idle_usage(fleet, IDLE_SECONDS))
     for node_id in arguments.lost_nodes:
         print_step(node_id, measure_repair(fleet, node_id))
 

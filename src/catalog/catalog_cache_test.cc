@@ -112,6 +112,44 @@ TEST_F(CatalogCacheTest, ConditionalWriteNeedsCurrentRevision) {
   EXPECT_FALSE(etcd_->get("key").value());
 }
 
+TEST_F(CatalogCacheTest, ConcurrentTenantChangesShareRevisionsAndLoseNoUpdate) {
+  constexpr uint64_t kTenantCount = 12;
+  constexpr uint64_t kThreadsPerTenant = 2;
+  constexpr uint64_t kChangesPerThread = 10;
+  start_members(1);
+  put_identity();
+  int64_t start_revision = 0;
+  for (uint64_t index = 0; index < kTenantCount; ++index)
+    start_revision = put_tenant(std::to_string(index), index + 1);
+  start_cache();
+  const auto change_tenant = [&](uint64_t index) {
+    // Equal results of two threads would count as one write.
+    const auto add_agent = [](std::optional<proto::TenantRecord>& tenant) {
+      tenant.value().add_agents(std::to_string(generate_random_id()));
+      return OkStatus();
+    };
+    for (uint64_t count = 0; count < kChangesPerThread; ++count) {
+      EXPECT_OK(modify_record<proto::TenantRecord>(*etcd_, get_tenant_key(std::to_string(index)), add_agent)
+                    .status());
+    }
+  };
+  etcd_ = std::make_shared<EtcdClient>(endpoints_, /*timeout=*/60s);
+  {
+    std::vector<std::jthread> threads(kTenantCount * kThreadsPerTenant);
+    for (size_t index = 0; index < threads.size(); ++index)
+      threads[index] = std::jthread(change_tenant, index % kTenantCount);
+  }
+
+  ASSERT_OK(cache_->refresh());
+  for (uint64_t index = 0; index < kTenantCount; ++index) {
+    const TenantPtr tenant = cache_->find_tenant(std::to_string(index));
+    EXPECT_EQ(tenant->timeline(), index + 1);
+    EXPECT_EQ(tenant->agents_size(), kThreadsPerTenant * kChangesPerThread);
+  }
+  EXPECT_LT(cache_->get_header().revision() - start_revision,
+            kTenantCount * kThreadsPerTenant * kChangesPerThread);
+}
+
 TEST_F(CatalogCacheTest, WatchReportsCompactedRevision) {
   start_members(1);
   put_tenant("first", 1);

@@ -7,6 +7,7 @@
 
 #include "catalog/lineage.h"
 #include "catalog/records.h"
+#include "catalog/request_batcher.h"
 #include "catalog/token_key.h"
 
 namespace baton::catalog {
@@ -100,6 +101,30 @@ Status handle_watch_message(const Json& message, int64_t start_revision,
   return OkStatus();
 }
 
+struct TransactionResult {
+  StatusOr<Json> reply;
+  /// As in EtcdClient::Implementation::call.
+  Status attempt_error{};
+};
+
+/// Returns the `name` member of each of the first `count` responses of a transaction, with that transaction's
+/// header.
+std::vector<TransactionResult> split_responses(const TransactionResult& result, const char* name,
+                                               size_t count) {
+  if (!result.reply.ok()) return std::vector(count, result);
+  const Json& responses = get_member(*result.reply, "responses");
+  std::vector<TransactionResult> results;
+  for (size_t index = 0; index < count; ++index) {
+    if (!responses.is_array() || index >= responses.size() || !get_member(responses[index], name).is_object())
+      return std::vector(
+          count, TransactionResult{make_error(StatusCode::kUnavailable, "etcd's reply lacks `{}`", name)});
+    Json reply = responses[index][name];
+    reply["header"] = get_member(*result.reply, "header");
+    results.push_back({std::move(reply), result.attempt_error});
+  }
+  return results;
+}
+
 }  // namespace
 
 struct EtcdClient::Implementation {
@@ -109,6 +134,11 @@ struct EtcdClient::Implementation {
   /// The endpoint that is tried first. It advances when that endpoint fails.
   std::atomic<size_t> preferred_index = 0;
   LineageWriter lineage;
+  /// Repairs change thousands of tenant records. Each request costs etcd more than its keys do, and each
+  /// revision wakes every node.
+  RequestBatcher<Json, TransactionResult> tenant_reads{std::bind_front(&Implementation::read_keys, this)};
+  RequestBatcher<Json, TransactionResult> tenant_writes{
+      std::bind_front(&Implementation::commit_tenant_changes, this)};
 
   void demote_endpoint(size_t index) {
     preferred_index.compare_exchange_strong(index, (index + 1) % endpoints.size());
@@ -219,20 +249,51 @@ struct EtcdClient::Implementation {
     }
   }
 
+  std::vector<TransactionResult> read_keys(const std::vector<Json>& selections) {
+    if (selections.size() == 1) return {TransactionResult{call("kv/range", selections.front())}};
+    Json transaction;
+    for (const Json& selection : selections) transaction["success"].push_back({{"request_range", selection}});
+    return split_responses({call("kv/txn", transaction)}, "response_range", selections.size());
+  }
+
+  /// Nests `transactions` in one, so that each succeeds or fails by its own conditions.
+  std::vector<TransactionResult> commit_tenant_changes(const std::vector<Json>& transactions) {
+    const bool is_nested = transactions.size() > 1;
+    Json request = is_nested ? Json() : transactions.front();
+    if (is_nested) {
+      for (const Json& transaction : transactions)
+        request["success"].push_back({{"request_txn", transaction}});
+    }
+    request["success"].push_back(make_write_request(kLastChangeKey, ""));
+    TransactionResult result;
+    result.reply = commit_tenant_change(request, result.attempt_error);
+    return is_nested ? split_responses(result, "response_txn", transactions.size()) : std::vector{result};
+  }
+
+  TransactionResult commit_write(const std::string& key, size_t value_bytes, bool has_guard,
+                                 Json transaction) {
+    // etcd evaluates all conditions of a batch before its writes, so a guard would miss those.
+    if (key.starts_with(kTenantPrefix) && !has_guard)
+      return tenant_writes.submit_request(key, value_bytes, std::move(transaction));
+    if (is_tenant_key(key)) return commit_tenant_changes(std::vector(1, transaction)).front();
+    if (key.starts_with(kCatalogPrefix))
+      transaction["success"].push_back(make_write_request(kLastChangeKey, ""));
+    TransactionResult result;
+    result.reply = call("kv/txn", transaction, &result.attempt_error);
+    return result;
+  }
+
   /// Stores `value` under `key`, or deletes the key without one.
   StatusOr<int64_t> write(const std::string& key, const std::optional<std::string>& value,
                           std::optional<int64_t> expected_revision, const std::optional<KeyValue>& guard) {
     Json transaction;
     transaction["success"][0] = make_write_request(key, value);
-    const bool changes_tenant = is_tenant_key(key);
-    if (changes_tenant || key.starts_with(kCatalogPrefix))
-      transaction["success"][1]["request_put"] = select_key(kLastChangeKey);
     if (expected_revision) transaction["compare"].push_back(compare_revision(key, *expected_revision));
     if (guard) transaction["compare"].push_back(compare_revision(guard->key, guard->revision));
     if (expected_revision || guard) transaction["failure"][0]["request_range"] = select_key(key);
-    Status attempt_error;
-    ASSIGN_OR_RETURN(const Json reply, changes_tenant ? commit_tenant_change(transaction, attempt_error)
-                                                      : call("kv/txn", transaction, &attempt_error));
+    auto [result, attempt_error] =
+        commit_write(key, value ? value->size() : 0, guard.has_value(), std::move(transaction));
+    ASSIGN_OR_RETURN(const Json reply, std::move(result));
     if (get_member(reply, "succeeded") == true) return get_store_revision(reply);
 
     KeyRange current;
@@ -255,7 +316,10 @@ EtcdClient::EtcdClient(std::vector<std::string> endpoints, Duration timeout, htt
 EtcdClient::~EtcdClient() = default;
 
 StatusOr<std::optional<KeyValue>> EtcdClient::get(const std::string& key) {
-  ASSIGN_OR_RETURN(const Json reply, implementation_->call("kv/range", select_key(key)));
+  ASSIGN_OR_RETURN(const Json reply,
+                   key.starts_with(kTenantPrefix)
+                       ? implementation_->tenant_reads.submit_request(key, 0, select_key(key)).reply
+                       : implementation_->call("kv/range", select_key(key)));
   KeyRange range = parse_range(reply);
   return range.entries.empty() ? std::nullopt : std::optional(std::move(range.entries.front()));
 }
