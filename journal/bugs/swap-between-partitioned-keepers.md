@@ -9,6 +9,6 @@
 **Fix.** After 400 ms without progress, the elected agent fetches the tail from the donor and appends it to the other keeper. It uses only a reply from a donor that has this term's
 history, so the relay equals a delayed append, which the model already covers. The simulation runs the same code.
 
-**Limit.** The donor must still have the missing WAL on its disk.
+If the donor has trimmed that WAL, the agent relays the donor's uploaded position instead. The other keeper skips to it, as it would after a poll of that peer. The simulation does not run this relay.
 
-**Test.** `test_swap_needs_no_link_between_the_two_live_keepers`.
+**Tests.** `test_swap_needs_no_link_between_the_two_live_keepers`, `test_swap_skips_wal_that_the_unreachable_peer_has_trimmed`.

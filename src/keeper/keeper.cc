@@ -357,7 +357,14 @@ void Keeper::apply_append(ConnectionId connection, Log& log, const proto::Append
   appended_bytes_ += log.acceptor.get_end_lsn() - previous_end_lsn;
   dropped_append_count_ += result == kNoSpace ? 1 : 0;
   store_.advance_commit_lsn(log, Lsn(append.commit_lsn()));
-  if (Lsn(append.retained_lsn()) > log.acceptor.get_end_lsn()) synchronizer_.request_sync(log);
+  if (Lsn(append.retained_lsn()) > log.acceptor.get_end_lsn()) {
+    // Uploaded WAL needs no peer. The writer's commit position belongs to the installed history.
+    if (log.is_active() && !store_.get_journal().is_full()) {
+      log.acceptor.skip_to(std::min(Lsn(append.commit_lsn()), log.uploaded_lsn));
+      store_.save_metadata(log);
+    }
+    synchronizer_.request_sync(log);
+  }
   // Without space, a request to resend would only produce more appends to drop.
   if (log.acceptor.get_end_lsn() == previous_end_lsn) {
     const bool is_ahead_of_queue = wal.empty() && scheduler_.has_deferred_appends(log);

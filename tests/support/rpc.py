@@ -94,6 +94,11 @@ def call_node(cluster, node_id, request_name, request_text, reply_name, later_fr
     return run_protoc(f"--decode=baton.proto.{reply_name}", message).decode()
 
 
+def is_refused_by_node(cluster, node_id, request_name, request_text):
+    connection = connect_with_token(cluster.get_node(node_id)["address"], derive_token(cluster))
+    return exchange_frames(connection, make_hello() + make_frame(REQUEST, request_name, request_text))[0] == ERROR
+
+
 def request_stop(cluster, tenant):
     """Sends one request of a successor, and returns whether the stop is complete."""
     request = f"timeline: {int(tenant['timeline'], 16)} term: {tenant['term']} drain_timeout_ms: 1000"

@@ -171,10 +171,36 @@ Task<> TermDriver::request_vote(std::shared_ptr<TermDriver> self, consensus::Ele
 Task<> TermDriver::relay_tail(std::shared_ptr<TermDriver> self, consensus::TermSequence::TailFetch fetch) {
   const auto response = co_await self->node_.client->call_with_payload<proto::FetchWalReply>(
       fetch.donor.address(), fetch.request, kFetchTimeout);
+  if (absl::IsOutOfRange(response.status())) co_await skip_trimmed_tail(self, fetch);
   if (!response.ok()) co_return;
   const auto append = self->sequence_.make_tail_append(fetch, response->message, response->payload.size());
   if (append && self->links_[fetch.target_index]->connection)
     self->links_[fetch.target_index]->connection->send(*append, {response->payload});
+}
+
+/// The donor has trimmed WAL that the target lacks, so the target must learn that it is in object storage.
+Task<> TermDriver::skip_trimmed_tail(std::shared_ptr<TermDriver> self,
+                                     consensus::TermSequence::TailFetch fetch) {
+  proto::GetLogStateRequest request;
+  request.set_timeline(fetch.request.timeline());
+  const auto state =
+      co_await self->node_.client->call<proto::LogState>(fetch.donor.address(), request, kFetchTimeout);
+  if (!state.ok() || state->keeper_id() != fetch.donor.id()) co_return;
+  const uint64_t skip_lsn = std::min(state->uploaded_lsn(), state->commit_lsn());
+  if (skip_lsn <= fetch.request.start_lsn()) co_return;
+  proto::FetchWalReply reply;
+  reply.set_history_term(state->last_log_term());
+  auto append = self->sequence_.make_tail_append(fetch, reply, skip_lsn - fetch.request.start_lsn());
+  if (!append || !self->links_[fetch.target_index]->connection) co_return;
+  proto::UploadProgress progress;
+  progress.set_timeline(request.timeline());
+  progress.set_keeper_id(state->keeper_id());
+  progress.set_uploaded_lsn(skip_lsn);
+  append->set_commit_lsn(skip_lsn);
+  append->set_retained_lsn(skip_lsn);
+  const rpc::ConnectionPtr connection = self->links_[fetch.target_index]->connection;
+  connection->send(progress);
+  connection->send(*append);
 }
 
 Task<> TermDriver::use_link(std::shared_ptr<TermDriver> self, size_t index, LinkPtr link,

@@ -50,6 +50,7 @@ class TermDriver : public std::enable_shared_from_this<TermDriver> {
 
   static Task<> request_vote(std::shared_ptr<TermDriver> self, consensus::Election::Request request);
   static Task<> relay_tail(std::shared_ptr<TermDriver> self, consensus::TermSequence::TailFetch fetch);
+  static Task<> skip_trimmed_tail(std::shared_ptr<TermDriver> self, consensus::TermSequence::TailFetch fetch);
   static Task<> use_link(std::shared_ptr<TermDriver> self, size_t index, LinkPtr link,
                          rpc::ConnectionPtr connection);
   static Task<> request_attach(std::shared_ptr<TermDriver> self, rpc::ConnectionPtr connection,

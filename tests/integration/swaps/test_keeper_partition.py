@@ -6,6 +6,7 @@ import psycopg
 
 from support.monitoring import read_flush_lsn
 from support.namespaces import add_partition, needs_namespaces, run_in_namespaces
+from support.rpc import is_refused_by_node
 from support.waiting import wait_until
 
 
@@ -28,3 +29,27 @@ def test_swap_needs_no_link_between_the_two_live_keepers():
 
         cluster.wait_for_primary("depot", above_term=tenant["term"], timeout=10)
         assert cluster.query("SELECT id FROM item ORDER BY id", name="depot")[0] == (1,)
+
+
+@needs_namespaces
+def test_swap_skips_wal_that_the_unreachable_peer_has_trimmed():
+    with run_in_namespaces({"keeper.reader_retention": "0", "keeper.upload_age": "1s"}) as cluster:
+        cluster.create_tenant("depot")
+        cluster.query("CREATE TABLE item (id int)", name="depot")
+        tenant = cluster.wait_for_primary("depot")
+        agent_id = tenant["primary"]["agent"]
+        lagging_lsn = read_flush_lsn(cluster, "keeper-2", "depot")
+        # With etcd, the peers would exclude keeper-2 from their quorums until they reach it again.
+        cluster.kill_nodes(["etcd-1"])
+        add_partition(cluster, "lagging", ["keeper-1", "keeper-3", agent_id], ["keeper-2"])
+        cluster.query("INSERT INTO item SELECT generate_series(1, 100000)", name="depot")
+        request = f"timeline: {int(tenant['timeline'], 16)} start_lsn: {int(lagging_lsn) + 2**20} max_bytes: 1"
+        wait_until(
+            lambda: is_refused_by_node(cluster, "keeper-1", "FetchWalRequest", request), "keeper-1 to trim its log"
+        )
+        assert read_flush_lsn(cluster, "keeper-2", "depot") < lagging_lsn + 2**20
+
+        cluster.kill_nodes(["keeper-3", agent_id])
+
+        cluster.wait_for_primary("depot", above_term=tenant["term"], timeout=10)
+        assert cluster.query("SELECT count(*) FROM item", name="depot") == [(100000,)]
