@@ -222,27 +222,36 @@ void Repairer::start_balancing(const std::vector<catalog::TenantPtr>& tenants, I
   // A tenant finishes its moves before others begin theirs, so that its nodes stay in one cell.
   for (const TimelineId timeline : std::exchange(moving_timelines_, {})) {
     const catalog::TenantPtr tenant = cluster_.node.catalog->find_tenant(timeline);
-    if (tenant && tenant->state() == proto::TenantRecord::ACTIVE) start_balancing_move(tenant, inventory);
+    if (tenant && tenant->state() == proto::TenantRecord::ACTIVE) start_balancing_moves(tenant, inventory);
   }
-  const size_t max_move_count = (options_.max_concurrent_moves + 1) / 2;
   for (size_t count = 0; count < std::min(tenants.size(), kBalancedTenantsPerRound); ++count) {
-    if (running_counts_[JobClass::kBalancing] >= max_move_count) return;
-    start_balancing_move(tenants[next_balancing_index_++ % tenants.size()], inventory);
+    if (is_balancing_limit_reached()) return;
+    start_balancing_moves(tenants[next_balancing_index_++ % tenants.size()], inventory);
   }
 }
 
-void Repairer::start_balancing_move(const catalog::TenantPtr& tenant, Inventory& inventory) {
+void Repairer::start_balancing_moves(const catalog::TenantPtr& tenant, Inventory& inventory) {
   const TimelineId timeline(tenant->timeline());
   if (moving_timelines_.contains(timeline)) return;
+  // The inventory counts this record, which includes the moves started so far.
+  catalog::TenantPtr planned_tenant = tenant;
   for (const Group& group : list_groups(tenant)) {
     if (group.is_changing_keepers() || !can_start_job(get_job_name(group, false), JobClass::kBalancing))
       continue;
-    if (const std::optional<Move> move = plan_balancing(group, inventory, options_)) {
-      moving_timelines_.insert(timeline);
-      count_move(group, *move, inventory);
-      return start_job(get_job_name(group, false), JobClass::kBalancing, run_move(group, move));
-    }
+    const Group planned_group{planned_tenant, group.kind, group.shard_index};
+    const std::optional<Move> move = plan_balancing(planned_group, inventory, options_);
+    if (!move) continue;
+    moving_timelines_.insert(timeline);
+    count_move(planned_group, *move, inventory);
+    start_job(get_job_name(group, false), JobClass::kBalancing, run_move(group, move));
+    if (group.kind != GroupKind::kPageServers || is_balancing_limit_reached()) return;
+    planned_tenant =
+        std::make_shared<const proto::TenantRecord>(preview_move(planned_group, *move, inventory));
   }
+}
+
+bool Repairer::is_balancing_limit_reached() {
+  return running_counts_[JobClass::kBalancing] >= (options_.max_concurrent_moves + 1) / 2;
 }
 
 Task<Status> Repairer::run_move(Group group, std::optional<Move> move) {

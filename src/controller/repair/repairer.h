@@ -29,7 +29,9 @@ class Repairer {
   Task<> run_repair(std::string name);
   void report_change(TimelineId timeline);
   void start_balancing(const std::vector<catalog::TenantPtr>& tenants, Inventory& inventory);
-  void start_balancing_move(const catalog::TenantPtr& tenant, Inventory& inventory);
+  /// Starts one move of `tenant`, or several of its shards.
+  void start_balancing_moves(const catalog::TenantPtr& tenant, Inventory& inventory);
+  [[nodiscard]] bool is_balancing_limit_reached();
   /// Without a move, continues the tenant's stored keeper change.
   Task<Status> complete_move(Group group, std::optional<Move> move);
   /// Calls complete_move, and has the tenant planned again.

@@ -1,5 +1,6 @@
 """Tenants whose pages are striped over several shards."""
 
+import re
 from concurrent.futures import ThreadPoolExecutor, wait
 
 import pytest
@@ -147,3 +148,28 @@ def test_drain_ends_only_when_the_replacement_has_the_layers(new_cluster):
         assert get_disk_bytes(list_cached_layers(cluster, new_id)) > 20 * MIB
         cluster.run("blob", "fault", "--clear")
         drain.result()
+
+
+def test_shards_of_one_tenant_move_to_added_page_servers_concurrently(new_cluster):
+    cluster = new_cluster
+    cluster.start(node_options={"controller.balance_delay": "3s"})
+    cluster.create_tenant(TENANT, "--shards", "8", settings=SMALL_CACHE_SETTINGS)
+    create_items(cluster, TENANT, 5_000)
+    expected = get_digest(cluster, TENANT)
+    cluster.run("tenant", "flush", TENANT)
+    # A move then takes long enough for all that start together to be seen before the first ends.
+    cluster.run("blob", "fault", "--latency-ms", "300")
+    cluster.start("--pageservers=6")
+
+    def list_log_times(node_ids, pattern):
+        lines = "".join(map(cluster.read_log, node_ids)).splitlines()
+        return sorted(line.split()[0] for line in lines if re.search(pattern, line))
+
+    move_times = wait_until(lambda: list_log_times(["controller-1"], r"shard \d of tenant wide change"), "a move")
+    added_ids = [f"pageserver-{number}" for number in range(3, 7)]
+    attachment_times = list_log_times(added_ids, f"attached {get_timeline(cluster, TENANT)}")
+    assert sum(time < move_times[0] for time in attachment_times) >= 3
+
+    cluster.run("blob", "fault", "--clear")
+    wait_until(lambda: len(cluster.get_tenant(TENANT)["pageservers"]) == 6, "shards on every page server")
+    assert get_digest(cluster, TENANT) == expected
