@@ -3,7 +3,7 @@
 **Problem.** A delivery network's schema needs PostGIS and scheduled partition maintenance. Built by hand, one PostGIS call pinned its
 session, pg_cron could neither connect nor write its own table, and the controller took pgaudit's start-up message for an error.
 
-All six extensions build unmodified from Debian's sources. Their static variables were read before they were listed as stateless.
+All six extensions build from Debian's sources, and only pg_cron has a [patch](bugs/cron-run-skipped-during-swap.md). Their static variables were read before they were listed as stateless.
 The only session state is pgaudit's statement counter. It now counts per backend, because pinning every audited session would end the pooling.
 
 ## The option

@@ -31,6 +31,7 @@
 #include "compute/spec.h"
 #include "compute/sql/allowed_extensions.h"
 #include "compute/sql/commit_visibility.h"
+#include "compute/sql/cron_progress.h"
 #include "compute/sql/extension_privileges.h"
 #include "compute/sql/import_limit.h"
 #include "compute/sql/lost_transaction.h"
@@ -84,6 +85,7 @@ void init_compute() {
   init_token_dumps();
   init_missing_tokens();
   init_import_limit();
+  init_cron_progress();
   init_full_disk_handling();
   init_storage();
   init_storage_quota();

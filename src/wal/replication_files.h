@@ -30,6 +30,8 @@ inline constexpr std::string_view kOriginFilePrefix = "baton_replication_origin_
 inline constexpr std::string_view kTerminationFilePrefix = "baton_replication_terminated_";
 /// A stored proto::Requirements.
 inline constexpr const char* kRequirementsFile = "baton_replication_requirements";
+/// The decimal timestamp of the last minute whose runs pg_cron has started.
+inline constexpr const char* kCronMinuteFile = "baton_replication_cron_minute";
 
 struct StoredSlotHeader {
   /// The slot does not exist in any other timeline that inherits the file.

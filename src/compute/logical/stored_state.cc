@@ -199,4 +199,11 @@ void save_termination_file(size_t file_index, std::string_view content) {
 
 void save_requirements_file(std::string_view content) { log_file(wal::kRequirementsFile, "", content); }
 
+void save_cron_minute_file(std::string_view content) {
+  log_file(wal::kCronMinuteFile, "", content);
+  // A launcher that restarts in this term reads the file.
+  run_or_raise("cannot save the minute of pg_cron",
+               [&] { return write_file(wal::kCronMinuteFile, content); });
+}
+
 }  // namespace baton::compute

@@ -23,8 +23,9 @@ void unpack_mappings();
 void save_mapping(const char* path);
 void remove_mapping(const char* name);
 
-/// These two do not flush the WAL.
+/// These three do not flush the WAL.
 void save_termination_file(size_t file_index, std::string_view content);
 void save_requirements_file(std::string_view content);
+void save_cron_minute_file(std::string_view content);
 
 }  // namespace baton::compute

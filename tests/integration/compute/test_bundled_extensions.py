@@ -2,12 +2,14 @@
 
 import json
 import time
+from pathlib import Path
 
 import psycopg
 import pytest
 
 from support.computes import crash_primary
 from support.extensions import build_extensions
+from support.processes import kill_trees
 from support.storage import MINIMAL_CACHE_SETTINGS, check_verified_pages, get_value
 from support.waiting import wait_until
 
@@ -147,6 +149,31 @@ def test_cron_jobs_survive_swaps_prevent_suspension_and_start_disabled_in_a_bran
     cluster.run("tenant", "set", "copy", "--reset", "cron.launch_active_jobs")
     wait_for_run("copy")
     wait_for_suspension(cluster, "jobs")
+
+
+def test_cron_run_that_falls_due_without_a_primary_starts_once(cluster):
+    def count_runs():
+        return cluster.query("SELECT count(*) FROM run WHERE time >= to_timestamp(%s)", [due_time], name="jobs")[0][0]
+
+    create_tenant_with_extension(cluster, "jobs", "pg_cron")
+    cluster.query("CREATE TABLE run (time timestamptz DEFAULT now())", name="jobs")
+    cluster.query("SELECT cron.schedule('* * * * *', 'INSERT INTO run DEFAULT VALUES')", name="jobs")
+    minute_path = Path(cluster.get_tenant("jobs")["primary"]["data_dir"]) / "baton_replication_cron_minute"
+    wait_until(minute_path.exists, "the launcher to see the job")
+    cluster.query("CREATE TABLE later_commit ()", name="jobs")
+    agents = cluster.list_nodes("agent")
+    wait_until(lambda: time.time() % 60 < 55, "a time before the end of a minute")
+    due_time = time.time() // 60 * 60 + 60
+    kill_trees([agent["pid"] for agent in agents])
+    wait_until(lambda: time.time() > due_time + 1, "the next minute", timeout=70)
+    for agent in agents:
+        cluster.start_node(agent["id"])
+
+    wait_until(count_runs, "the missed run", timeout=30)
+    for interrupt in (type(cluster).swap, crash_primary):
+        interrupt(cluster, "jobs")
+        time.sleep(2)
+    assert count_runs() <= 1 + (time.time() - due_time) // 60
 
 
 def test_import_keeps_partition_maintenance_disabled_until_it_is_enabled(shared_cluster):

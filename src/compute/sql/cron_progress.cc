@@ -1,0 +1,53 @@
+#include "compute/sql/cron_progress.h"
+
+#include <cstdlib>
+#include <optional>
+
+#include "common/file.h"
+#include "compute/logical/stored_state.h"
+#include "wal/replication_files.h"
+
+#include "compute/postgres_api.h"
+
+extern "C" {
+#include "access/xact.h"
+#include "access/xlog.h"
+#include "datatype/timestamp.h"
+}
+
+namespace baton::compute {
+namespace {
+
+TimestampTz read_stored_minute() {
+  return std::strtoll(read_file(wal::kCronMinuteFile).value_or("0").c_str(), nullptr, 10);
+}
+
+void store_minute(TimestampTz minute) {
+  const MemoryContext caller_context = CurrentMemoryContext;
+  // A clean stop knows the WAL of transactions, and the commit waits for the quorum.
+  StartTransactionCommand();
+  GetTopTransactionId();
+  ForceSyncCommit();
+  save_cron_minute_file(minute == 0 ? "" : psprintf(INT64_FORMAT, minute));
+  CommitTransactionCommand();
+  MemoryContextSwitchTo(caller_context);
+}
+
+/// Stores the minute whose runs the launcher is about to start, and returns the previous one. Each is 0
+/// without an active job.
+TimestampTz exchange_minute(TimestampTz minute) {
+  static std::optional<TimestampTz> stored_minute;
+  if (!stored_minute) stored_minute = read_stored_minute();
+  const TimestampTz previous_minute = *stored_minute;
+  if (minute != previous_minute) store_minute(minute);
+  stored_minute = minute;
+  return previous_minute;
+}
+
+}  // namespace
+
+void init_cron_progress() {
+  *find_rendezvous_variable("pg_cron_exchange_minute") = reinterpret_cast<void*>(exchange_minute);
+}
+
+}  // namespace baton::compute
