@@ -5,6 +5,7 @@
 #include "importer/checksums.h"
 #include "importer/contents.h"
 #include "importer/extensions.h"
+#include "importer/reverse_stream.h"
 #include "importer/schema.h"
 #include "importer/stream.h"
 #include "importer/views.h"
@@ -22,21 +23,10 @@ struct CutoverOptions {
   std::string source_url;
   std::string timeout = "30s";
   bool is_check_only = false;
+  bool keeps_source_current = false;
+  std::string reverse_connection_options;
+  bool returns_to_source = false;
 };
-
-/// Returns a query for the source, whose result is a statement that reproduces its sequence values. An
-/// unreadable sequence is an obstacle, unless an extension keeps it out of dumps.
-constexpr const char* kSequenceQuery = R"(
-  SELECT format($$SELECT 'DO ' || quote_literal('BEGIN ' || array_to_string(ARRAY[%s]::text[], ' ') || ' END')$$,
-    string_agg(format($$(SELECT format('PERFORM setval(%%L, %%s, %%L);', %L, last_value, is_called) FROM %1$s)$$,
-                      oid::regclass), ', '))
-  FROM pg_class WHERE relkind = 'S' AND relpersistence <> 't' AND has_table_privilege(oid, 'SELECT'))";
-
-/// Without its slot, the subscription is dropped in the same transaction, and without a connection.
-constexpr std::string_view kDropSubscription = R"(
-  DO $$ BEGIN IF EXISTS (SELECT FROM pg_subscription WHERE subname = '{0}') THEN
-    ALTER SUBSCRIPTION {0} DISABLE; ALTER SUBSCRIPTION {0} SET (slot_name = NONE); DROP SUBSCRIPTION {0};
-  END IF; END $$)";
 
 /// An apply worker ignores default_transaction_read_only and CONNECTION LIMIT.
 Status check_no_subscriptions(const SourceDatabase& source_database) {
@@ -51,15 +41,30 @@ Status check_no_subscriptions(const SourceDatabase& source_database) {
 }
 
 /// A repeated cutover runs this again.
-Status clean_up_source(const ImportStream& stream, const WriteBlock& block) {
+Status clean_up_source(const ImportStream& stream, const WriteBlock& block, Duration timeout) {
+  const ReverseStream reverse(stream);
+  ASSIGN_OR_RETURN(const bool is_reversed, reverse.is_prepared());
+  if (is_reversed) RETURN_IF_ERROR(reverse.enable_subscription());
   RETURN_IF_ERROR(add_context(
       stream.drop_slot(), fmt::format("cannot drop the source's slot and publication {}", stream.slot_name)));
-  return block.remove_record();
+  RETURN_IF_ERROR(block.remove_record());
+  if (!is_reversed) return OkStatus();
+  const std::string& slot_name = reverse.get_stream().slot_name;
+  const Status status =
+      run_interruptibly([&] { return reverse.get_stream().wait_for_commits(Clock::now() + timeout); });
+  if (!status.ok()) {
+    return make_error(status.code(),
+                      "the cutover is complete, but the source has not caught up on the tenant's slot {}: "
+                      "its log has the subscription's errors",
+                      slot_name);
+  }
+  fmt::print(stderr, "the source follows the tenant through the slot and publication {}\n", slot_name);
+  return OkStatus();
 }
 
 /// For a tenant without the subscription. Succeeds only if an earlier cutover has dropped that, and the
 /// source is still blocked.
-Status finish_killed_cutover(const ImportStream& stream, const CutoverOptions& options) {
+Status finish_killed_cutover(const ImportStream& stream, const CutoverOptions& options, Duration timeout) {
   const StatusOr<WriteBlock> created_block = WriteBlock::create(stream.source_database);
   RETURN_IF_ERROR(add_context(
       created_block.status(),
@@ -77,7 +82,7 @@ Status finish_killed_cutover(const ImportStream& stream, const CutoverOptions& o
   }
   fmt::print(stderr, "tenant {} has all data as of its earlier cutover: point the clients at it\n",
              options.name);
-  return options.is_check_only ? OkStatus() : clean_up_source(stream, block);
+  return options.is_check_only ? OkStatus() : clean_up_source(stream, block, timeout);
 }
 
 /// Fails if the source has changed a row since the tenant applied the commit at `expected_lsn`.
@@ -91,6 +96,15 @@ Status check_no_later_commits(const ImportStream& stream, const std::string& exp
       "the source still commits changes, most recently at LSN {}: stop the superuser session or "
       "background worker that writes to it, unless another cutover has reopened it",
       applied_lsn);
+}
+
+/// Call it after copy_sequences, because a materialized view can read a sequence.
+Status refresh_views(const ImportStream& stream) {
+  ASSIGN_OR_RETURN(const std::string view_names, read_populated_views(stream.source_database));
+  ASSIGN_OR_RETURN(const std::string refresh_url,
+                   make_refresh_url(stream.tenant_url, stream.source_database));
+  RETURN_IF_ERROR(clear_unpopulated_views(stream.source_database, stream.tenant_url));
+  return refresh_materialized_views(refresh_url, view_names);
 }
 
 Status copy_final_state(const ImportStream& stream, const WriteBlock& block, SchemaComparison& comparison,
@@ -108,16 +122,9 @@ Status copy_final_state(const ImportStream& stream, const WriteBlock& block, Sch
   ASSIGN_OR_RETURN(const bool has_tokens, has_token_table(stream.source_database));
   if (has_tokens)
     RETURN_IF_ERROR(copy_tokens(stream.source_database, /*snapshot_name=*/"", stream.tenant_url));
-  ASSIGN_OR_RETURN(const std::string query, run_query(stream.source_database, kSequenceQuery));
-  ASSIGN_OR_RETURN(const std::string statement, run_query(stream.source_database, query));
-  RETURN_IF_ERROR(add_context(run_query(stream.tenant_url, statement).status(), "cannot copy the sequences"));
+  RETURN_IF_ERROR(copy_sequences(stream, "true"));
   RETURN_IF_ERROR(adapt_jobs(stream.source_database, stream.tenant_url, role_map));
-  // A materialized view can read a sequence.
-  ASSIGN_OR_RETURN(const std::string view_names, read_populated_views(stream.source_database));
-  ASSIGN_OR_RETURN(const std::string refresh_url,
-                   make_refresh_url(stream.tenant_url, stream.source_database));
-  RETURN_IF_ERROR(clear_unpopulated_views(stream.source_database, stream.tenant_url));
-  RETURN_IF_ERROR(refresh_materialized_views(refresh_url, view_names));
+  RETURN_IF_ERROR(refresh_views(stream));
   return check_no_later_commits(stream, applied_lsn, Clock::now() + timeout);
 }
 
@@ -125,9 +132,73 @@ Status copy_final_state(const ImportStream& stream, const WriteBlock& block, Sch
 Status drop_subscription(const ImportStream& stream, TimePoint deadline) {
   for (;; std::this_thread::sleep_for(100ms)) {
     Status status =
-        run_query(stream.tenant_url, fmt::format(kDropSubscription, kImportSubscription)).status();
+        run_query(stream.tenant_url, make_drop_subscription_statement(kImportSubscription)).status();
     if (status.ok() || Clock::now() >= deadline) return status;
   }
+}
+
+/// Runs `copy_state`, which begins `block`. Commits the block if that succeeds, and undoes it otherwise.
+Status run_in_write_block(const WriteBlock& block, std::string_view database_name, std::string_view slot_name,
+                          const std::function<Status()>& copy_state) {
+  fmt::print(stderr,
+             "stopping writes to {}; in any database of its server, this would allow them again:\n"
+             "  BEGIN READ WRITE; {}; COMMIT\n",
+             database_name, block.get_undo_statements());
+  Status status = run_interruptibly(copy_state);
+  if (status.ok()) status = block.commit(slot_name);
+  if (status.ok()) return status;
+  const Status undo_status = block.undo();
+  return add_context(status, undo_status.ok()
+                                 ? fmt::format("{} has its own settings again", database_name)
+                                 : fmt::format("{} is still blocked ({})", database_name, undo_status));
+}
+
+/// `stream` leads from the tenant to its former source.
+Status copy_state_back(const ImportStream& stream, const WriteBlock& block, Duration timeout) {
+  const TimePoint deadline = Clock::now() + timeout;
+  RETURN_IF_ERROR(block.begin(deadline));
+  RETURN_IF_ERROR(check_no_subscriptions(stream.source_database));
+  ASSIGN_OR_RETURN(const std::string tables, stream.list_unpublished_tables());
+  if (!tables.empty()) {
+    return make_error(StatusCode::kFailedPrecondition,
+                      "the source lacks the rows of {0}: create these tables there, add them to the tenant's "
+                      "publication {1}, and run ALTER SUBSCRIPTION {1} REFRESH PUBLICATION in the source",
+                      tables, stream.slot_name);
+  }
+  RETURN_IF_ERROR(stream.wait_for_commits(deadline));
+  RETURN_IF_ERROR(copy_sequences(stream, kIsNoExtensionMember));
+  ASSIGN_OR_RETURN(const std::string view_names, read_populated_views(stream.source_database));
+  RETURN_IF_ERROR(clear_unpopulated_views(stream.source_database, stream.tenant_url));
+  RETURN_IF_ERROR(refresh_materialized_views(stream.tenant_url, view_names));
+  return compare_idle_tables(stream, /*includes_all_tables=*/true);
+}
+
+Status return_to_source(const ImportStream& import_stream, const std::string& tenant_name, Duration timeout) {
+  const ReverseStream reverse(import_stream);
+  const ImportStream& stream = reverse.get_stream();
+  ASSIGN_OR_RETURN(const bool is_reversed, reverse.is_prepared());
+  if (!is_reversed) {
+    return make_error(StatusCode::kFailedPrecondition,
+                      "no source follows tenant {}: its cutover had no --reverse, or it has gone back",
+                      tenant_name);
+  }
+  ASSIGN_OR_RETURN(WriteBlock block, WriteBlock::create(stream.source_database));
+  ASSIGN_OR_RETURN(const bool is_committed, block.is_committed(stream.slot_name));
+  const SignalGuard signal_guard;
+  if (!is_committed) {
+    RETURN_IF_ERROR(
+        add_context(reverse.enable_subscription(),
+                    "cannot use the source (to open it, run the statements that the cutover printed)"));
+    RETURN_IF_ERROR(run_interruptibly([&] { return stream.wait_until_current(Clock::now() + timeout); }));
+    RETURN_IF_ERROR(block.prepare());
+    RETURN_IF_ERROR(run_in_write_block(block, "the tenant", stream.slot_name,
+                                       [&] { return copy_state_back(stream, block, timeout); }));
+  }
+  fmt::print(stderr,
+             "the source has all data of tenant {}: open it if it is closed, and point the clients at it\n",
+             tenant_name);
+  RETURN_IF_ERROR(reverse.drop_objects());
+  return block.remove_record();
 }
 
 Status cut_over(ClusterClient& cluster, const CutoverOptions& options) {
@@ -139,7 +210,11 @@ Status cut_over(ClusterClient& cluster, const CutoverOptions& options) {
   ASSIGN_OR_RETURN(const std::string subscribed_slot_name,
                    run_query(tenant_url, "SELECT subslotname FROM pg_subscription WHERE subname = $1",
                              {kImportSubscription}));
-  if (subscribed_slot_name != stream.slot_name) return finish_killed_cutover(stream, options);
+  if (options.returns_to_source) {
+    if (subscribed_slot_name != stream.slot_name) return return_to_source(stream, options.name, timeout);
+    return make_error(StatusCode::kFailedPrecondition, "tenant {} is not cut over", options.name);
+  }
+  if (subscribed_slot_name != stream.slot_name) return finish_killed_cutover(stream, options, timeout);
   StatusOr<WriteBlock> created_block = WriteBlock::create(stream.source_database);
   RETURN_IF_ERROR(
       add_context(created_block.status(),
@@ -161,23 +236,26 @@ Status cut_over(ClusterClient& cluster, const CutoverOptions& options) {
     RETURN_IF_ERROR(stream.wait_until_current(Clock::now() + timeout));
   }
   fmt::print(stderr, "tenant {} is current\n", options.name);
-  if (options.is_check_only) return OkStatus();
 
-  RETURN_IF_ERROR(block.prepare());
-  fmt::print(stderr,
-             "stopping writes to the source; in any database of its server, this would allow them again:\n"
-             "  BEGIN READ WRITE; {}; COMMIT\n",
-             block.get_undo_statements());
   const SignalGuard signal_guard;
+  const ReverseStream reverse(stream);
+  // A killed cutover can have left a slot that is too old, and --check must not drop that of a running one.
+  ASSIGN_OR_RETURN(const bool was_prepared, reverse.is_prepared());
+  if (options.is_check_only && (was_prepared || !options.keeps_source_current)) return OkStatus();
+  if (was_prepared) RETURN_IF_ERROR(reverse.drop_objects());
+  Status status;
+  if (options.keeps_source_current) status = reverse.prepare(options.reverse_connection_options);
+  if (status.ok() && !options.is_check_only) status = block.prepare();
   const TimePoint start_time = Clock::now();
-  Status status = run_interruptibly(
-      [&] { return copy_final_state(stream, block, comparison, role_map, !compares_online, timeout); });
-  if (status.ok()) status = block.commit(stream.slot_name);
-  if (!status.ok()) {
-    const Status undo_status = block.undo();
-    return add_context(status, undo_status.ok()
-                                   ? "the source has its own settings again"
-                                   : fmt::format("the source is still blocked ({})", undo_status));
+  if (status.ok() && !options.is_check_only) {
+    status = run_in_write_block(block, "the source", stream.slot_name, [&] {
+      RETURN_IF_ERROR(copy_final_state(stream, block, comparison, role_map, !compares_online, timeout));
+      return options.keeps_source_current ? reverse.create_slot() : OkStatus();
+    });
+  }
+  if (!status.ok() || options.is_check_only) {
+    if (options.keeps_source_current) status.Update(reverse.drop_objects());
+    return status;
   }
   // A cutover that is repeated sets the sequences again, so no client may use the tenant before this.
   RETURN_IF_ERROR(add_context(drop_subscription(stream, Clock::now() + timeout),
@@ -186,7 +264,7 @@ Status cut_over(ClusterClient& cluster, const CutoverOptions& options) {
   fmt::print(stderr, "tenant {} has all data, {} ms after writes stopped: point the clients at it\n",
              options.name, to_milliseconds(pause));
   print_job_hint(tenant);
-  return clean_up_source(stream, block);
+  return clean_up_source(stream, block, timeout);
 }
 
 }  // namespace
@@ -201,7 +279,18 @@ void add_cutover_command(CLI::App& tenant, CommandLine& command_line) {
   command->add_option("--timeout", options->timeout, "Limits each wait for the tenant to catch up")
       ->type_name("DURATION")
       ->capture_default_str();
-  command->add_flag("--check", options->is_check_only, "Only compare the schemas and rows, and show the lag");
+  CLI::Option* check = command->add_flag("--check", options->is_check_only,
+                                         "Only compare the schemas and rows, and show the lag");
+  CLI::Option* reverse =
+      command->add_flag("--reverse", options->keeps_source_current, "Keep the source current afterwards");
+  command
+      ->add_option("--reverse-options", options->reverse_connection_options,
+                   "libpq parameters, such as host=NAME, with which the source reaches the tenant")
+      ->needs(reverse);
+  command
+      ->add_flag("--back", options->returns_to_source,
+                 "After --reverse, stop writes to the tenant and complete the source")
+      ->excludes(check, reverse);
 }
 
 }  // namespace baton::cli

@@ -1,8 +1,6 @@
 #include <absl/cleanup/cleanup.h>
 #include <absl/strings/match.h>
-#include <absl/strings/str_replace.h>
 #include <fcntl.h>
-#include <libpq-fe.h>
 #include <unistd.h>
 
 #include <array>
@@ -59,20 +57,10 @@ constexpr const char* kLocaleQuery = R"(
 
 /// Passes `url` to a client program with its password in the environment, which other users cannot read.
 StatusOr<std::string> move_password_to_environment(const std::string& url) {
-  const std::unique_ptr<PQconninfoOption, decltype(&PQconninfoFree)> options(
-      PQconninfoParse(url.c_str(), nullptr), PQconninfoFree);
-  if (options == nullptr) return absl::InvalidArgumentError("--from is not a PostgreSQL connection URL");
-  std::string connection_string;
-  for (const PQconninfoOption* option = options.get(); option->keyword != nullptr; ++option) {
-    if (option->val == nullptr) continue;
-    if (std::string_view(option->keyword) == "password") {
-      setenv("PGPASSWORD", option->val, 1);
-    } else {
-      connection_string += fmt::format("{}='{}' ", option->keyword,
-                                       absl::StrReplaceAll(option->val, {{"\\", "\\\\"}, {"'", "\\'"}}));
-    }
-  }
-  return connection_string;
+  ASSIGN_OR_RETURN(ConnectionParameters parameters, parse_connection_url(url));
+  if (const auto password = parameters.extract("password"))
+    setenv("PGPASSWORD", password.mapped().c_str(), 1);
+  return format_connection_string(parameters);
 }
 
 /// Runs a bundled client program, and prints its latest progress line about once a second.
@@ -380,6 +368,7 @@ Status create_copy(ClusterClient& cluster, ImportStream& stream, const ImportOpt
 Status import_tenant(ClusterClient& cluster, const ImportOptions& options) {
   RETURN_IF_ERROR(validate_tenant_name(options.name));
   ASSIGN_OR_RETURN(RoleMap role_map, RoleMap::parse(options.role_mappings));
+  RETURN_IF_ERROR(add_context(parse_connection_url(options.source_url).status(), "--from"));
   const SourceDatabase source_database(options.source_url);
   RETURN_IF_ERROR(add_context(source_database.open_session().status(), "cannot read the source database"));
   RETURN_IF_ERROR(avoid_escalation(source_database, role_map));

@@ -65,6 +65,14 @@ constexpr std::string_view kComparedTablesQuery = R"(
     AND id IN (SELECT format('%I.%I', schemaname, tablename)::regclass FROM pg_publication_tables WHERE pubname = $2)
   ORDER BY (SELECT relpages FROM pg_class WHERE oid = id) DESC, id)";
 
+/// Returns a query for the source, whose result is a statement that reproduces its sequence values. An
+/// unreadable sequence is an obstacle, unless an extension keeps it out of dumps.
+constexpr std::string_view kSequenceQuery = R"(
+  SELECT format($$SELECT 'DO ' || quote_literal('BEGIN ' || array_to_string(ARRAY[%s]::text[], ' ') || ' END')$$,
+    string_agg(format($$(SELECT format('PERFORM setval(%%L, %%s, %%L);', %L, last_value, is_called) FROM %1$s)$$,
+                      oid::regclass), ', '))
+  FROM pg_class WHERE relkind = 'S' AND relpersistence <> 't' AND has_table_privilege(oid, 'SELECT') AND {})";
+
 /// Returns the next rows after the token $1 as an array, and their last token.
 constexpr const char* kTokenBatchQuery = R"(
   SELECT array_agg(batch), max(token)
@@ -179,6 +187,13 @@ StatusOr<std::vector<ContentDigest>> list_compared_tables(const ImportStream& st
   return make_digest_queries(source.get(),
                              fmt::format("{} {} {}", kGeneratedCalls, kTableVersions, kComparedTablesQuery),
                              {table_versions, stream.slot_name, includes_all_tables ? "true" : "false"});
+}
+
+Status copy_sequences(const ImportStream& stream, std::string_view condition) {
+  ASSIGN_OR_RETURN(const std::string query,
+                   run_query(stream.source_database, fmt::format(kSequenceQuery, condition)));
+  ASSIGN_OR_RETURN(const std::string statement, run_query(stream.source_database, query));
+  return add_context(run_query(stream.tenant_url, statement).status(), "cannot copy the sequences");
 }
 
 StatusOr<bool> has_token_table(const SourceDatabase& source_database) {

@@ -41,6 +41,9 @@ StatusOr<std::string> read_table_versions(const SourceDatabase& source_database)
 StatusOr<std::vector<ContentDigest>> list_compared_tables(const ImportStream& stream,
                                                           bool includes_all_tables);
 
+/// Copies the values of the sequences whose row of pg_class meets the SQL `condition`.
+Status copy_sequences(const ImportStream& stream, std::string_view condition);
+
 /// Returns whether the source has baton.tokens, as a database of a tenant does.
 StatusOr<bool> has_token_table(const SourceDatabase& source_database);
 

@@ -121,7 +121,7 @@ constexpr const char* kSlotQuery = R"(
 constexpr std::string_view kLimitationsQuery = R"(
   SELECT 'passwords are not copied, so set them with ALTER ROLE for: ' || string_agg(quote_ident(name), ', ' ORDER BY name)
     FROM pg_roles, LATERAL (SELECT {}) AS mapped(name)
-    WHERE rolcanlogin AND name NOT IN ('app', 'postgres', 'baton_agent') HAVING count(*) > 0
+    WHERE rolcanlogin AND name NOT IN ('app', 'postgres', 'baton_agent', 'baton_reverse') HAVING count(*) > 0
   UNION ALL SELECT format('the role %I cannot read the options of the user mapping for %I on server %I, so set them in '
                           'the tenant', current_user, usename, srvname)
     FROM pg_user_mappings WHERE umoptions IS NULL AND NOT current_setting('is_superuser')::bool)";

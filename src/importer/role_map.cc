@@ -24,7 +24,8 @@ std::string make_json_expression(const Names& names) {
 }
 
 bool is_reserved_name(std::string_view name) {
-  return name.starts_with("pg_") || name == kAgentRole || name == "public" || name == "none";
+  return name.starts_with("pg_") || name == kAgentRole || name == "baton_reverse" || name == "public" ||
+         name == "none";
 }
 
 /// ALTER ROLE cannot rename the session's own role. Two steps let a role take the name of another one.

@@ -26,7 +26,8 @@ constexpr std::string_view kDefinitions = R"(
     UNION SELECT member FROM pg_auth_members JOIN used_role ON roleid = used_role.oid),
   copied_role AS (
     SELECT * FROM mapped_role
-    WHERE rolname !~ '^pg_' AND rolname <> 'baton_agent' AND (rolname <> 'app' OR oid IN (TABLE used_role))))";
+    WHERE rolname !~ '^pg_' AND rolname NOT IN ('baton_agent', 'baton_reverse')
+      AND (rolname <> 'app' OR oid IN (TABLE used_role))))";
 
 /// Managed services have a role `postgres` that is no superuser. Returns whatever acts with its privileges,
 /// unless that is a view over tables without row-level security.

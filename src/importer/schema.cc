@@ -51,14 +51,7 @@ Status check_subscribed_tables(const ImportStream& stream) {
 
 /// The publication of a role that is no superuser lacks the tables that were created after it.
 Status check_published_tables(const ImportStream& stream) {
-  ASSIGN_OR_RETURN(const std::string tables, run_query(stream.source_database,
-                                                       fmt::format(R"(
-    SELECT string_agg(oid::regclass::text, ', ') FROM ({}) AS followed
-    WHERE relkind = 'r' AND oid NOT IN (
-      SELECT format('%I.%I', schemaname, tablename)::regclass FROM pg_publication_tables WHERE pubname = $1)
-      AND oid NOT IN (SELECT objid FROM pg_depend WHERE (classid, deptype) = ('pg_class'::regclass, 'e')))",
-                                                                   kFollowedTables),
-                                                       {stream.slot_name}));
+  ASSIGN_OR_RETURN(const std::string tables, stream.list_unpublished_tables());
   if (tables.empty()) return OkStatus();
   return make_error(
       StatusCode::kFailedPrecondition,

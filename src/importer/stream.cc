@@ -22,26 +22,6 @@ Status run_formatted(const std::string& url, const std::string& pattern, const s
   return run_query(url, statement).status();
 }
 
-/// The source's event triggers would log the statement as a change of the application. Only a superuser can
-/// disable them.
-Status run_without_triggers(const SourceDatabase& source_database, const std::string& statement) {
-  ASSIGN_OR_RETURN(const bool is_superuser, source_database.has_superuser());
-  return run_query(source_database,
-                   (is_superuser ? "SET session_replication_role = replica; " : "") + statement)
-      .status();
-}
-
-/// Returns the clause of CREATE PUBLICATION. Only a superuser's publication includes tables that are created
-/// later.
-StatusOr<std::string> make_table_clause(const SourceDatabase& source_database) {
-  ASSIGN_OR_RETURN(const bool is_superuser, source_database.has_superuser());
-  if (is_superuser) return "FOR ALL TABLES";
-  return run_query(
-      source_database,
-      fmt::format("SELECT 'FOR TABLE ' || string_agg('ONLY ' || oid::regclass, ', ') FROM ({}) AS followed",
-                  kFollowedTables));
-}
-
 /// Returns the source's TimeZone, or a name with the same offsets if the tenant lacks that one, such as
 /// localtime.
 StatusOr<std::string> find_equivalent_time_zone(const std::string& tenant_url,
@@ -124,6 +104,30 @@ StatusOr<std::string> make_refresh_url(const std::string& import_url, const Sour
   return import_url + options;
 }
 
+Status run_without_triggers(const SourceDatabase& source_database, const std::string& statement) {
+  ASSIGN_OR_RETURN(const bool is_superuser, source_database.has_superuser());
+  return run_query(source_database,
+                   (is_superuser ? "SET session_replication_role = replica; " : "") + statement)
+      .status();
+}
+
+StatusOr<std::string> make_table_clause(const SourceDatabase& source_database, std::string_view condition) {
+  return run_query(source_database,
+                   fmt::format("SELECT 'FOR TABLE ' || string_agg('ONLY ' || oid::regclass, ', ') "
+                               "FROM ({}) AS followed WHERE {}",
+                               kFollowedTables, condition));
+}
+
+std::string make_drop_subscription_statement(std::string_view name) {
+  // Without its slot, the subscription is dropped in the same transaction, and without a connection.
+  return fmt::format(R"(
+    DO $$ BEGIN IF EXISTS (SELECT FROM pg_subscription JOIN pg_database d ON subdbid = d.oid
+                           WHERE subname = '{0}' AND datname = current_database()) THEN
+      ALTER SUBSCRIPTION {0} DISABLE; ALTER SUBSCRIPTION {0} SET (slot_name = NONE); DROP SUBSCRIPTION {0};
+    END IF; END $$)",
+                     name);
+}
+
 StatusOr<Snapshot> export_snapshot(const std::string& url) {
   ASSIGN_OR_RETURN(const Session session, open_session(url, kDumpApplicationName));
   RETURN_IF_ERROR(run_statement(session.get(), std::string(kNoTimeoutsQuery)).status());
@@ -160,7 +164,11 @@ Status ImportStream::check_connection() const {
 }
 
 StatusOr<Snapshot> ImportStream::create_slot() const {
-  ASSIGN_OR_RETURN(const std::string table_clause, make_table_clause(source_database));
+  ASSIGN_OR_RETURN(const bool is_superuser, source_database.has_superuser());
+  std::string table_clause = "FOR ALL TABLES";
+  if (!is_superuser) {
+    ASSIGN_OR_RETURN(table_clause, make_table_clause(source_database, "true"));
+  }
   RETURN_IF_ERROR(run_without_triggers(source_database,
                                        fmt::format("CREATE PUBLICATION {} {}", slot_name, table_clause)));
   return create_logical_slot(source_database, slot_name, /*timeout=*/{});
@@ -212,6 +220,15 @@ Status ImportStream::check_source() const {
   return problem.empty() ? OkStatus() : absl::FailedPreconditionError(problem);
 }
 
+StatusOr<std::string> ImportStream::list_unpublished_tables() const {
+  return run_query(source_database,
+                   fmt::format(R"(
+    SELECT string_agg(oid::regclass::text, ', ') FROM ({}) AS followed WHERE relkind = 'r' AND {} AND oid NOT IN (
+      SELECT format('%I.%I', schemaname, tablename)::regclass FROM pg_publication_tables WHERE pubname = $1))",
+                               kFollowedTables, kIsNoExtensionMember),
+                   {slot_name});
+}
+
 StatusOr<std::string> ImportStream::emit_message() const {
   return run_query(source_database, "SELECT pg_logical_emit_message(true, 'baton', ''::text)");
 }
@@ -225,8 +242,9 @@ StatusOr<std::string> ImportStream::read_lag(const std::string& lsn, TimePoint d
   if (lag == "0 bytes") return "";
   if (lag.empty()) return make_error(StatusCode::kNotFound, "the source has no slot {}", slot_name);
   if (Clock::now() < deadline) return lag;
-  return make_error(StatusCode::kDeadlineExceeded,
-                    "the tenant lags by {} of WAL; `tenant logs` has the subscription's errors", lag);
+  return make_error(
+      StatusCode::kDeadlineExceeded,
+      "the subscription lags by {} of WAL; `tenant logs` has the errors of a tenant's subscription", lag);
 }
 
 Status ImportStream::wait_for_commits(TimePoint deadline) const {

@@ -23,6 +23,9 @@ inline constexpr std::string_view kFollowedTables = R"(
   SELECT c.* FROM pg_class c WHERE relkind IN ('r', 'p') AND oid >= 16384 AND relpersistence <> 't'
     AND relnamespace <> 'information_schema'::regnamespace AND (pg_has_role(relowner, 'USAGE') OR NOT EXISTS (
       SELECT FROM pg_depend WHERE (classid, objid, deptype) = (c.tableoid, c.oid, 'e'))))";
+/// A condition on a row of pg_class.
+inline constexpr std::string_view kIsNoExtensionMember =
+    "oid NOT IN (SELECT objid FROM pg_depend WHERE (classid, deptype) = ('pg_class'::regclass, 'e'))";
 
 inline std::string make_import_slot_name(TimelineId timeline) {
   return fmt::format("{}_{}", kImportSubscription, timeline);
@@ -31,6 +34,15 @@ inline std::string make_import_slot_name(TimelineId timeline) {
 /// Adds to the result of make_import_url the source's settings that a materialized view's rows or a generated
 /// column's values can depend on.
 StatusOr<std::string> make_refresh_url(const std::string& import_url, const SourceDatabase& source_database);
+
+/// The source's event triggers would log the statement as a change of the application. Only a superuser can
+/// disable them.
+Status run_without_triggers(const SourceDatabase& source_database, const std::string& statement);
+
+/// Returns the clause of CREATE PUBLICATION for those of kFollowedTables that meet the SQL `condition`.
+StatusOr<std::string> make_table_clause(const SourceDatabase& source_database, std::string_view condition);
+
+std::string make_drop_subscription_statement(std::string_view name);
 
 /// Other sessions can use the snapshot while `connection` is open.
 struct Snapshot {
@@ -69,6 +81,8 @@ struct ImportStream {
   [[nodiscard]] StatusOr<std::string> read_initial_table_versions() const;
   /// Fails unless source_database names the database of the slot and the publication.
   [[nodiscard]] Status check_source() const;
+  /// Returns the tables that were created after a publication with a list, separated by commas.
+  [[nodiscard]] StatusOr<std::string> list_unpublished_tables() const;
   /// Commits a transaction without rows in the source, and returns its LSN.
   [[nodiscard]] StatusOr<std::string> emit_message() const;
   /// Returns the size of the WAL before `lsn` that the tenant lacks, or "" if it has all. Fails if it lags

@@ -1,6 +1,7 @@
 #include "sql_client/session.h"
 
 #include <absl/strings/ascii.h>
+#include <absl/strings/str_replace.h>
 #include <poll.h>
 
 #include <array>
@@ -42,6 +43,24 @@ bool wait_for_result(PGconn* connection) {
 }
 
 }  // namespace
+
+StatusOr<ConnectionParameters> parse_connection_url(const std::string& url) {
+  const std::unique_ptr<PQconninfoOption, decltype(&PQconninfoFree)> options(
+      PQconninfoParse(url.c_str(), nullptr), PQconninfoFree);
+  if (options == nullptr) return absl::InvalidArgumentError("this is not a PostgreSQL connection URL");
+  ConnectionParameters parameters;
+  for (const PQconninfoOption* option = options.get(); option->keyword != nullptr; ++option) {
+    if (option->val != nullptr) parameters[option->keyword] = option->val;
+  }
+  return parameters;
+}
+
+std::string format_connection_string(const ConnectionParameters& parameters) {
+  std::string text;
+  for (const auto& [keyword, value] : parameters)
+    text += fmt::format("{}='{}' ", keyword, absl::StrReplaceAll(value, {{"\\", "\\\\"}, {"'", "\\'"}}));
+  return text;
+}
 
 StatusOr<QueryResult> run_statement(PGconn* connection, const std::string& statement,
                                     const std::vector<std::string>& parameters) {

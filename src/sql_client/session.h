@@ -2,6 +2,7 @@
 
 #include <libpq-fe.h>
 
+#include <map>
 #include <memory>
 #include <string>
 #include <vector>
@@ -11,6 +12,12 @@
 namespace baton {
 
 inline std::filesystem::path get_postgres_bin_directory() { return get_install_directory() / "postgres/bin"; }
+
+/// libpq's parameters by keyword.
+using ConnectionParameters = std::map<std::string, std::string>;
+StatusOr<ConnectionParameters> parse_connection_url(const std::string& url);
+/// The result ends with a space, so that further parameters can follow.
+std::string format_connection_string(const ConnectionParameters& parameters);
 
 using QueryResult = std::unique_ptr<PGresult, decltype(&PQclear)>;
 

@@ -10,7 +10,13 @@ from psycopg.conninfo import make_conninfo
 from support.computes import crash_primary
 from support.extensions import build_extensions
 from support.page_store import repeat_in_background
-from support.pgbench_tables import compute_table_digests, create_pgbench_tables, execute_on, run_pgbench_in_background
+from support.pgbench_tables import (
+    compute_table_digests,
+    count_history_rows,
+    create_pgbench_tables,
+    execute_on,
+    run_pgbench_in_background,
+)
 from support.plain_postgres import run_managed_postgres
 from support.waiting import wait_until
 
@@ -239,3 +245,45 @@ def test_checksums_are_of_one_position_while_the_source_is_written(start_source)
 
     source.run("cutover")
     assert execute_on(source.provider_url, LIST_IMPORT_OBJECTS) == []
+
+
+@pytest.mark.parametrize("is_superuser", [False, True])
+def test_reverse_replication_lets_the_clients_go_back(shared_cluster, start_source, is_superuser):
+    source = start_source(is_version_15=is_superuser, wal_retrieve_retry_interval="200ms")
+    create_pgbench_tables(source.url)
+    execute_on(
+        source.url,
+        """ALTER TABLE pgbench_history ADD id serial PRIMARY KEY; REVOKE CONNECT ON DATABASE depot FROM PUBLIC;
+           CREATE MATERIALIZED VIEW total AS SELECT count(*) FROM pgbench_history""",
+    )
+    owner_url, source.url = source.url, source.provider_url if is_superuser else source.url
+    source.run("import", "--follow", "--map-role=postgres=app")
+    url = shared_cluster.get_url("depot")
+    if not is_superuser:
+        assert "cannot subscribe to the tenant" in source.get_refusal("cutover", "--reverse", "--check")
+        execute_on(source.provider_url, "GRANT pg_create_subscription TO postgres")
+        source.query_tenant("GRANT pg_create_subscription TO app")
+    assert "stopping writes" not in source.get_refusal("cutover", "--reverse", "--reverse-options=password=wrong")
+    assert source.query_tenant(LIST_IMPORT_OBJECTS) == [] and "not cut over" in source.get_refusal("cutover", "--back")
+    with run_pgbench_in_background(owner_url):
+        lines = source.run("cutover", "--reverse").stderr.splitlines()
+
+    with run_pgbench_in_background(url):
+        for _ in range(2):
+            crash_primary(shared_cluster, "depot")
+            row_count = count_history_rows(url)
+            wait_until(lambda: count_history_rows(source.provider_url) > row_count + 20, "reversed transactions")
+        execute_on(make_conninfo(source.url, dbname="template1"), next(line for line in lines if "READ WRITE" in line))
+        source.query_tenant("CREATE TABLE later ()")
+        assert "own settings again: the source lacks the rows of public.later" in source.get_refusal(
+            "cutover", "--back"
+        )
+        source.query_tenant("DROP TABLE later")
+        assert "the source has all data" in source.run("cutover", "--back").stderr
+
+    assert compute_table_digests(owner_url) == compute_table_digests(shared_cluster.get_url("depot", admin=True))
+    query = "SELECT nextval('pgbench_history_id_seq') > max(id), count(*) = (TABLE total) FROM pgbench_history"
+    assert execute_on(owner_url, query) == [(True, True)]
+    assert source.query_tenant(LIST_IMPORT_OBJECTS) == execute_on(owner_url, "SELECT oid FROM pg_subscription") == []
+    with pytest.raises(psycopg.OperationalError):
+        execute_on(url, "SELECT count(*) FROM pgbench_history")

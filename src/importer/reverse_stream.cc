@@ -1,0 +1,71 @@
+#include "importer/reverse_stream.h"
+
+#include "common/crypto.h"
+
+namespace baton::importer {
+namespace {
+
+/// The source stores this role's password instead of the superuser's. No comparison or later import includes
+/// it.
+constexpr std::string_view kCreateStatements = R"(
+  CREATE ROLE baton_reverse LOGIN REPLICATION PASSWORD '{}';
+  DO $$ BEGIN EXECUTE format('GRANT CONNECT ON DATABASE %I TO baton_reverse', current_database()); END $$;
+  CREATE PUBLICATION {} {})";
+
+constexpr const char* kDropRole = R"(
+  DO $$ BEGIN IF to_regrole('baton_reverse') NOTNULL THEN DROP OWNED BY baton_reverse; DROP ROLE baton_reverse; END IF;
+  END $$)";
+
+}  // namespace
+
+ReverseStream::ReverseStream(const ImportStream& import_stream)
+    : subscriber_(import_stream.source_database),
+      stream_{SourceDatabase(import_stream.tenant_url), subscriber_.get_url(),
+              import_stream.slot_name + "_reverse"} {}
+
+StatusOr<bool> ReverseStream::is_prepared() const {
+  ASSIGN_OR_RETURN(const std::string name,
+                   run_query(stream_.source_database, "SELECT pubname FROM pg_publication WHERE pubname = $1",
+                             {stream_.slot_name}));
+  return !name.empty();
+}
+
+Status ReverseStream::prepare(const std::string& connection_options) const {
+  // FOR ALL TABLES would refuse an UPDATE of each table that the tenant later gets without a key.
+  ASSIGN_OR_RETURN(const std::string table_clause,
+                   make_table_clause(stream_.source_database, kIsNoExtensionMember));
+  ASSIGN_OR_RETURN(ConnectionParameters parameters, parse_connection_url(stream_.source_database.get_url()));
+  parameters.erase("options");
+  parameters["user"] = "baton_reverse";
+  parameters["password"] = encode_hex(generate_random_bytes(16));
+  RETURN_IF_ERROR(run_query(stream_.source_database, fmt::format(kCreateStatements, parameters["password"],
+                                                                 stream_.slot_name, table_clause))
+                      .status());
+  ASSIGN_OR_RETURN(
+      const std::string statement,
+      run_query(subscriber_,
+                "SELECT format('CREATE SUBSCRIPTION %s CONNECTION %L PUBLICATION %1$s WITH "
+                "(create_slot = false, copy_data = false, enabled = false)', $1::text, $2::text)",
+                {stream_.slot_name, format_connection_string(parameters) + connection_options}));
+  return add_context(run_without_triggers(subscriber_, statement),
+                     "the source cannot subscribe to the tenant");
+}
+
+Status ReverseStream::create_slot() const {
+  return run_query(stream_.source_database, "SELECT pg_create_logical_replication_slot($1, 'pgoutput')",
+                   {stream_.slot_name})
+      .status();
+}
+
+Status ReverseStream::enable_subscription() const {
+  return run_without_triggers(subscriber_, fmt::format("ALTER SUBSCRIPTION {} ENABLE", stream_.slot_name));
+}
+
+Status ReverseStream::drop_objects() const {
+  RETURN_IF_ERROR(run_without_triggers(subscriber_, make_drop_subscription_statement(stream_.slot_name)));
+  // The publication goes last, because is_prepared looks for it.
+  RETURN_IF_ERROR(run_query(stream_.source_database, kDropRole).status());
+  return stream_.drop_slot();
+}
+
+}  // namespace baton::importer

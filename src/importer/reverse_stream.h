@@ -1,0 +1,33 @@
+#pragma once
+
+#include "importer/stream.h"
+
+namespace baton::importer {
+
+/// The logical replication of `cutover --reverse`, from the tenant to its former source.
+///
+/// Invariant: its slot is created after the last change of the import and before the first client of the
+/// tenant, and its subscription is enabled only once the import's is dropped. So no change is lost or returns
+/// to its origin.
+class ReverseStream {
+ public:
+  explicit ReverseStream(const ImportStream& import_stream);
+
+  /// In it, the tenant is `source_database`, and the former source is `tenant_url`.
+  [[nodiscard]] const ImportStream& get_stream() const { return stream_; }
+  /// Returns whether the tenant has the publication.
+  [[nodiscard]] StatusOr<bool> is_prepared() const;
+  /// Creates the publication, a role for it and the disabled subscription. `connection_options` are libpq
+  /// parameters that replace those of the tenant's URL.
+  [[nodiscard]] Status prepare(const std::string& connection_options) const;
+  [[nodiscard]] Status create_slot() const;
+  [[nodiscard]] Status enable_subscription() const;
+  /// Drops whatever the preceding methods have created.
+  [[nodiscard]] Status drop_objects() const;
+
+ private:
+  SourceDatabase subscriber_;
+  ImportStream stream_;
+};
+
+}  // namespace baton::importer
