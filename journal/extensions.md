@@ -22,7 +22,7 @@ The only session state is pgaudit's statement counter. It now counts per backend
 | | `cron.use_background_workers` | Chosen, as a default |
 | Suspension | Store the next job's time, and let the controller resume the tenant | It needs a second parser of schedules, and jobs would depend on the controller |
 | | Never suspend a tenant that preloads the library | Tenants without jobs would run forever |
-| | Do not suspend while `cron.job` has an active row | Chosen. A tenant with one daily job keeps its compute |
+| | Do not suspend while `cron.job` has an active row | Chosen. A tenant with one daily job keeps its compute; waking it was never built |
 | A branch's jobs | Set `active = false` when the branch is provisioned | The launcher can start first, and the jobs that were inactive are forgotten |
 | | `cron.launch_active_jobs=off` in the branch's settings | Chosen |
 

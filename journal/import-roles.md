@@ -13,4 +13,5 @@ bypasses its policies, so a view that returned 1 row returned 100.
 `pg_dumpall --roles-only` was not used: it would alter the tenant's own three roles, and omits the database's privileges and settings.
 
 A managed service's `postgres` is no superuser, but a tenant's is. Renaming it would change `current_user` in policies, so the
-import refuses the few objects through which others would gain.
+import first refused the few objects through which others would gain. That stopped ordinary Aurora databases, so it now
+[renames the role](managed-import.md) in this case, and says so.

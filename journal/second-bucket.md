@@ -19,7 +19,7 @@ restored tenant could start. That cannot work for 200 TB. The other rejected opt
 | Passwords | Encrypt them with the cluster secret, as d5b524a did | The secret is lost with the site, and changes at each rotation |
 | | A passphrase in the bucket's file | Chosen |
 | Lost transaction ids | Skip a fixed number, and mark them aborted | "Aborted" is false for a lost commit, and a day-old copy has no bound |
-| | Skip two epochs | Chosen. It costs no commit log. The price: surviving ids also read as unknown |
+| | Skip epochs, [at first two](bugs/restore-assigns-transaction-ids-again.md) | Chosen. It costs no commit log. The price: surviving ids also read as unknown |
 
 A tenant with a retention of 0 would expire between being stored as a history and being undeleted. Its history therefore ends a week
 in the future until then.
