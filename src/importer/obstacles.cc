@@ -11,6 +11,9 @@
 namespace baton::importer {
 namespace {
 
+/// Marks the obstacles that an import without --follow does not have.
+constexpr std::string_view kFollowPrefix = "cannot follow the source: ";
+
 constexpr std::string_view kCopyQuery = R"(
   WITH dumped_relation AS (
     SELECT c.oid, relnamespace, relkind, refobjid NOTNULL AS is_of_extension
@@ -140,10 +143,12 @@ void Obstacles::add_error(const Status& status) {
   if (!status.ok()) descriptions_.emplace_back(status.message());
 }
 
-void Obstacles::add_rows(const SourceDatabase& source_database, const std::string& query) {
+void Obstacles::add_rows(const SourceDatabase& source_database, const std::string& query,
+                         std::string_view prefix) {
   const auto rows = list_values(source_database, query);
   add_error(rows.status());
-  if (rows.ok()) descriptions_.insert(descriptions_.end(), rows->begin(), rows->end());
+  if (!rows.ok()) return;
+  for (const std::string& row : *rows) descriptions_.push_back(fmt::format("{}{}", prefix, row));
 }
 
 void Obstacles::add_copy_obstacles(const SourceDatabase& source_database, const RoleMap& role_map) {
@@ -156,11 +161,12 @@ void Obstacles::add_copy_obstacles(const SourceDatabase& source_database, const 
 
 void Obstacles::add_follow_obstacles(const SourceDatabase& source_database) {
   add_rows(source_database,
-           fmt::format("WITH RECURSIVE followed_table AS ({}){}", kFollowedTables, kFollowQuery));
+           fmt::format("WITH RECURSIVE followed_table AS ({}){}", kFollowedTables, kFollowQuery),
+           kFollowPrefix);
 }
 
 void Obstacles::add_slot_obstacles(const SourceDatabase& source_database) {
-  add_rows(source_database, kSlotQuery);
+  add_rows(source_database, kSlotQuery, kFollowPrefix);
   // A managed service can give this right through a role instead of the attribute REPLICATION.
   add_error(
       add_context(run_statement(source_database.open_replication_session().get(), "IDENTIFY_SYSTEM").status(),

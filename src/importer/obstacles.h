@@ -22,7 +22,8 @@ class Obstacles {
   [[nodiscard]] Status get_status() const;
 
  private:
-  void add_rows(const SourceDatabase& source_database, const std::string& query);
+  void add_rows(const SourceDatabase& source_database, const std::string& query,
+                std::string_view prefix = "");
 
   std::vector<std::string> descriptions_;
 };
