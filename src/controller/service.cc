@@ -140,6 +140,8 @@ class ControllerService : public node::Service {
     return OkStatus();
   }
 
+  Task<> stop() override { return usage_->flush_usage(); }
+
   void collect_metrics(metrics::Snapshot& snapshot) const override {
     backup_->collect_metrics(snapshot);
     usage_->collect_metrics(snapshot);

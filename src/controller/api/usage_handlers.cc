@@ -2,18 +2,23 @@
 #include "controller/api/handlers.h"
 #include "controller/usage/usage_collector.h"
 #include "controller/usage/usage_documents.h"
+#include "controller/usage/usage_objects.h"
 
 namespace baton::controller::api {
 namespace {
 
 constexpr std::chrono::seconds kDefaultPeriod = 24h;
-/// A total reads one object per hour. An hourly list stops at the end of its page.
-constexpr std::chrono::seconds kMaxTotalPeriod = 32 * 24h;
+constexpr std::chrono::seconds kMaxTotalPeriod = kMaxSummarizedDayCount * 24h;
 
 struct Row {
+  void close_hour() { total.add_hour(std::exchange(hourly_total, {})); }
+
   /// The members that identify the tenant or the project.
   Json subject;
   UsageTotal total;
+  /// The last hour that was visited, which `total` does not include yet.
+  int64_t hour = 0;
+  UsageTotal hourly_total;
 };
 using Rows = std::map<std::string, Row>;
 
@@ -25,10 +30,9 @@ Row* find_row(const Call& call, const std::string& cursor, Rows& rows) {
   return &rows[cursor];
 }
 
-Rows group_usage(const Call& call, int64_t hour, const proto::HourlyUsage& hourly_usage) {
+void add_hour(const Call& call, int64_t hour, const proto::HourlyUsage& hourly_usage, Rows& rows) {
   const proto::ApiArguments& arguments = call.arguments;
   const std::string prefix = arguments.hourly() ? fmt::format("{:08}", hour) : "";
-  Rows rows;
   for (const auto& [tenant_id, usage] : hourly_usage.tenants()) {
     if (!is_listed(call, usage.project()) ||
         (!arguments.tenant().empty() && arguments.tenant() != usage.name()))
@@ -39,38 +43,32 @@ Rows group_usage(const Call& call, int64_t hour, const proto::HourlyUsage& hourl
                                                : fmt::format("{}/{}/{}", prefix, usage.name(), id),
                         rows);
     if (row == nullptr) continue;
-    row->total.add_tenant(usage);
-    if (!row->subject.is_null()) continue;
+    if (std::exchange(row->hour, hour) != hour) row->close_hour();
+    row->hourly_total.add_tenant(usage);
     if (arguments.hourly()) row->subject["hour"] = cluster_status::describe_time(hour * (1h / 1us));
     row->subject["project"] = usage.project().empty() ? Json() : Json(usage.project());
-    if (arguments.by_project()) continue;
+    if (arguments.by_project() || row->subject.contains("tenant")) continue;
     row->subject["tenant"] = usage.name();
     row->subject["tenant_id"] = id;
   }
-  return rows;
 }
 
-StatusOr<Json> read_page(const Call& call, const UsageCollector::Hours& recent_hours, int64_t first_hour) {
+StatusOr<Json> read_page(const Call& call, const UsageHours& recent_hours, int64_t first_hour) {
   object_store::ObjectStore* store = call.cluster->node.object_store.get();
   if (store == nullptr) return absl::FailedPreconditionError("the controller has no [object_store] settings");
-  ASSIGN_OR_RETURN(const std::vector<int64_t> stored_hours, list_usage_hours(*store, first_hour));
-  std::set<int64_t> hours(stored_hours.begin(), stored_hours.end());
-  for (auto entry = recent_hours.lower_bound(first_hour); entry != recent_hours.end(); ++entry)
-    hours.insert(entry->first);
+  const bool is_hourly = call.arguments.hourly();
   Rows rows;
-  for (const int64_t hour : hours) {
-    if (call.arguments.hourly() && rows.size() > call.arguments.limit()) break;
-    ASSIGN_OR_RETURN(proto::HourlyUsage usage, read_usage(*store, hour));
-    if (recent_hours.contains(hour)) merge_usage(recent_hours.at(hour), usage);
-    for (auto& [cursor, hourly_row] : group_usage(call, hour, usage)) {
-      Row* row = find_row(call, cursor, rows);
-      if (row == nullptr) continue;
-      row->subject = std::move(hourly_row.subject);
-      row->total.add_hour(hourly_row.total);
-    }
-  }
+  RETURN_IF_ERROR(visit_usage(*store, recent_hours, first_hour,
+                              is_hourly ? UsageResolution::kHourly : UsageResolution::kTotal,
+                              [&](int64_t hour, const proto::HourlyUsage& usage) {
+                                add_hour(call, hour, usage, rows);
+                                return !is_hourly || rows.size() <= call.arguments.limit();
+                              }));
   std::map<std::string, Json> items;
-  for (const auto& [cursor, row] : rows) (items[cursor] = row.subject).update(row.total.describe_usage());
+  for (auto& [cursor, row] : rows) {
+    row.close_hour();
+    (items[cursor] = row.subject).update(row.total.describe_usage());
+  }
   return make_page(call, "usage", items);
 }
 
@@ -88,7 +86,7 @@ Task<StatusOr<Json>> list_usage(Call* call) {
   const int64_t cursor_hour = arguments.hourly() ? std::strtoll(arguments.after().c_str(), nullptr, 10) : 0;
   const int64_t first_hour = std::max(get_hour(get_unix_time_us() - period / 1us), cursor_hour);
   if (arguments.after().empty()) co_await call->cluster->usage->refresh_usage();
-  const UsageCollector::Hours recent_hours = call->cluster->usage->copy_recent_hours();
+  const UsageHours recent_hours = call->cluster->usage->copy_recent_hours();
   co_return co_await run_blocking(call->cluster->node.blocking_executor,
                                   [&] { return read_page(*call, recent_hours, first_hour); });
 }

@@ -3,6 +3,7 @@
 #include "catalog/timeline_records.h"
 #include "controller/placement/load_monitor.h"
 #include "controller/tenant/deleted_tenants.h"
+#include "controller/usage/usage_objects.h"
 
 namespace baton::controller {
 namespace {
@@ -15,7 +16,8 @@ constexpr int kUploadsPerListing = 12;
 constexpr Duration kRequestTimeout = 2s;
 /// A size that was measured this soon after a write may precede the write's ingest.
 constexpr std::chrono::microseconds kIngestDelay = 5s;
-constexpr int64_t kRecentHourCount = 3;
+constexpr Duration kLastCollectionTimeout = 300ms;
+constexpr Duration kLastUploadTimeout = 1s;
 constexpr size_t kMaxConcurrentMeasurementCount = 8;
 
 proto::SizeSample make_sample(const TenantRecord& tenant, uint64_t size_bytes) {
@@ -37,6 +39,25 @@ StatusOr<uint64_t> sum_object_sizes(object_store::ObjectStore& store, const Tena
   return size_bytes;
 }
 
+struct Completion {
+  AsyncCondition condition;
+  bool is_done = false;
+};
+
+Task<> run_and_notify(Task<> task, std::shared_ptr<Completion> completion) {
+  co_await std::move(task);
+  completion->is_done = true;
+  completion->condition.notify_all();
+}
+
+/// After `timeout`, `task` continues in the background.
+Task<> wait_with_timeout(Task<> task, Duration timeout) {
+  const Executor executor = co_await asio::this_coro::executor;
+  const auto completion = std::make_shared<Completion>(AsyncCondition(executor));
+  spawn(executor, run_and_notify(std::move(task), completion));
+  co_await completion->condition.wait_until([&] { return completion->is_done; }, Clock::now() + timeout);
+}
+
 }  // namespace
 
 UsageCollector::UsageCollector(Cluster& cluster, const LeaderElection& election, Duration upload_interval)
@@ -56,8 +77,22 @@ Task<> UsageCollector::refresh_usage() {
   co_await await_all(std::move(measurements));
 }
 
+Task<> UsageCollector::flush_usage() {
+  if (!cluster_.node.object_store) co_return;
+  co_await wait_with_timeout(collect_counters(), kLastCollectionTimeout);
+  co_await wait_with_timeout(upload_all_hours(), kLastUploadTimeout);
+}
+
+Task<> UsageCollector::upload_all_hours() {
+  Status status;
+  do {
+    status = co_await upload_hours(/*includes_open_hours=*/true);
+  } while (absl::IsFailedPrecondition(status));
+  if (!status.ok()) spdlog::warn("cannot store the latest usage: {}", status);
+}
+
 const proto::TenantUsage& UsageCollector::get_current_usage(const TenantRecord& tenant) const {
-  return find_usage(get_hour(get_unix_time_us()), catalog::get_tenant_id(tenant).value);
+  return cache_.find_usage(get_hour(get_unix_time_us()), catalog::get_tenant_id(tenant).value);
 }
 
 void UsageCollector::collect_metrics(metrics::Snapshot& snapshot) const {
@@ -95,11 +130,15 @@ Task<> UsageCollector::run_uploads() {
   while (true) {
     co_await sleep_for(upload_interval_);
     Status status = co_await load_stored_hours();
-    if (status.ok() && election_.is_leader()) {
-      status.Update(co_await measure_all_sizes());
-      status.Update(co_await upload_hours());
-    } else if (status.ok()) {
-      hours_.erase(hours_.begin(), hours_.upper_bound(get_hour(get_unix_time_us()) - kRecentHourCount));
+    if (status.ok()) {
+      const bool is_leader = election_.is_leader();
+      if (is_leader) status = co_await measure_all_sizes();
+      status.Update(co_await upload_hours(is_leader));
+      if (is_leader) {
+        status.Update(co_await run_blocking(cluster_.node.blocking_executor, [this] {
+          return summarize_missing_days(*cluster_.node.object_store, get_hour(get_unix_time_us()));
+        }));
+      }
     }
     if (!status.ok()) spdlog::warn("cannot record all usage yet: {}", status);
   }
@@ -123,10 +162,10 @@ Task<Status> UsageCollector::copy_counters(std::string agent_id) {
   for (const auto& [hour, hourly_usage] : list.hours()) {
     std::map<uint64_t, uint64_t> previous_wal_bytes;
     for (const auto& [tenant_id, usage] : hourly_usage.tenants())
-      previous_wal_bytes[tenant_id] = sum_compute_usage(find_usage(hour, tenant_id)).wal_bytes();
-    merge_usage(hourly_usage, hours_[hour]);
+      previous_wal_bytes[tenant_id] = sum_compute_usage(cache_.find_usage(hour, tenant_id)).wal_bytes();
+    cache_.merge_hour(hour, hourly_usage);
     for (const auto& [tenant_id, wal_bytes] : previous_wal_bytes) {
-      if (sum_compute_usage(find_usage(hour, tenant_id)).wal_bytes() > wal_bytes)
+      if (sum_compute_usage(cache_.find_usage(hour, tenant_id)).wal_bytes() > wal_bytes)
         write_times_us_[tenant_id] = get_unix_time_us();
     }
   }
@@ -134,14 +173,9 @@ Task<Status> UsageCollector::copy_counters(std::string agent_id) {
 }
 
 void UsageCollector::carry_sizes_over() {
-  const int64_t hour = get_hour(get_unix_time_us());
-  for (const catalog::TenantPtr& tenant : cluster_.node.catalog->list_tenants()) {
-    const proto::TenantUsage& previous = find_usage(hour - 1, catalog::get_tenant_id(*tenant).value);
-    if (previous.current().time_us() > get_current_usage(*tenant).current().time_us())
-      *update_usage(*tenant).mutable_current() = previous.current();
-    if (previous.retained().time_us() > get_current_usage(*tenant).retained().time_us())
-      *update_usage(*tenant).mutable_retained() = previous.retained();
-  }
+  const int64_t time_us = get_unix_time_us();
+  for (const catalog::TenantPtr& tenant : cluster_.node.catalog->list_tenants())
+    cache_.carry_sizes_over(*tenant, time_us);
 }
 
 Task<Status> UsageCollector::load_stored_hours() {
@@ -149,8 +183,8 @@ Task<Status> UsageCollector::load_stored_hours() {
   for (int64_t hour = current_hour - 1; hour <= current_hour; ++hour) {
     CO_ASSIGN_OR_RETURN(const proto::HourlyUsage stored,
                         co_await run_blocking(cluster_.node.blocking_executor,
-                                              [&] { return read_usage(*cluster_.node.object_store, hour); }));
-    merge_usage(stored, hours_[hour]);
+                                              [&] { return read_hour(*cluster_.node.object_store, hour); }));
+    cache_.merge_hour(hour, stored);
   }
   carry_sizes_over();
   co_return OkStatus();
@@ -170,19 +204,19 @@ Task<Status> UsageCollector::measure_all_sizes() {
   co_return status;
 }
 
-Task<Status> UsageCollector::upload_hours() {
-  for (const auto& entry : Hours(hours_)) {
-    CO_RETURN_IF_ERROR(co_await run_blocking(cluster_.node.blocking_executor, [&] {
-      return store_usage(*cluster_.node.object_store, entry.first, entry.second);
-    }));
-    if (entry.first <= get_hour(get_unix_time_us()) - kRecentHourCount) hours_.erase(entry.first);
-  }
+Task<Status> UsageCollector::upload_hours(bool includes_open_hours) {
+  const int64_t current_hour = get_hour(get_unix_time_us());
+  const UsageHours uploads = cache_.select_uploads(current_hour, includes_open_hours);
+  CO_RETURN_IF_ERROR(co_await run_blocking(cluster_.node.blocking_executor, [&] {
+    return store_hours(*cluster_.node.object_store, uploads, current_hour);
+  }));
+  cache_.confirm_uploads(uploads, current_hour);
   co_return OkStatus();
 }
 
 Task<Status> UsageCollector::measure_current_size(catalog::TenantPtr tenant) {
   CO_ASSIGN_OR_RETURN(const uint64_t size_bytes, co_await fetch_tenant_size_bytes(&cluster_, tenant));
-  *update_usage(*tenant).mutable_current() = make_sample(*tenant, size_bytes);
+  *cache_.update_usage(*tenant, get_unix_time_us()).mutable_current() = make_sample(*tenant, size_bytes);
   if (!is_current_size_due(*tenant)) write_times_us_.erase(catalog::get_tenant_id(*tenant).value);
   co_return OkStatus();
 }
@@ -191,7 +225,7 @@ Task<Status> UsageCollector::measure_retained_size(catalog::TenantPtr tenant) {
   CO_ASSIGN_OR_RETURN(const uint64_t size_bytes, co_await run_blocking(cluster_.node.blocking_executor, [&] {
                         return sum_object_sizes(*cluster_.node.object_store, *tenant);
                       }));
-  *update_usage(*tenant).mutable_retained() = make_sample(*tenant, size_bytes);
+  *cache_.update_usage(*tenant, get_unix_time_us()).mutable_retained() = make_sample(*tenant, size_bytes);
   co_return OkStatus();
 }
 
@@ -220,23 +254,6 @@ bool UsageCollector::is_retained_size_due(const TenantRecord& tenant) const {
   const auto age = (get_unix_time_us() - get_current_usage(tenant).retained().time_us()) * 1us;
   return cluster_.node.object_store && tenant.state() != TenantRecord::CREATING &&
          age >= kUploadsPerListing * upload_interval_;
-}
-
-const proto::TenantUsage& UsageCollector::find_usage(int64_t hour, uint64_t tenant_id) const {
-  const auto entry = hours_.find(hour);
-  return entry != hours_.end() && entry->second.tenants().contains(tenant_id)
-             ? entry->second.tenants().at(tenant_id)
-             : proto::TenantUsage::default_instance();
-}
-
-proto::TenantUsage& UsageCollector::update_usage(const TenantRecord& tenant) {
-  const int64_t time_us = get_unix_time_us();
-  proto::TenantUsage& usage =
-      (*hours_[get_hour(time_us)].mutable_tenants())[catalog::get_tenant_id(tenant).value];
-  usage.set_name(tenant.name());
-  usage.set_project(tenant.project());
-  usage.set_update_time_us(time_us);
-  return usage;
 }
 
 }  // namespace baton::controller

@@ -5,7 +5,7 @@
 
 #include "controller/cluster.h"
 #include "controller/leader_election.h"
-#include "controller/usage/usage_records.h"
+#include "controller/usage/usage_cache.h"
 
 namespace baton::controller {
 
@@ -13,40 +13,39 @@ namespace baton::controller {
 /// measures sizes, and merges everything into object storage.
 class UsageCollector {
  public:
-  using Hours = std::map<int64_t, proto::HourlyUsage>;
-
   UsageCollector(Cluster& cluster, const LeaderElection& election, Duration upload_interval);
 
   /// Copies the agents' counters now, and measures a few of the sizes that are due.
   Task<> refresh_usage();
+  /// Stores everything that is in memory. It gives up within 2 s, so that it cannot prevent an exit.
+  Task<> flush_usage();
   /// Object storage may have more about these hours.
-  [[nodiscard]] Hours copy_recent_hours() const { return hours_; }
+  [[nodiscard]] UsageHours copy_recent_hours() const { return cache_.get_hours(); }
   [[nodiscard]] const proto::TenantUsage& get_current_usage(const proto::TenantRecord& tenant) const;
   void collect_metrics(metrics::Snapshot& snapshot) const;
 
  private:
   Task<> run_collections();
   Task<> run_uploads();
+  Task<> upload_all_hours();
   Task<> collect_counters();
   Task<Status> copy_counters(std::string agent_id);
   /// A size stays valid in the next hour, unless its tenant has been deleted.
   void carry_sizes_over();
   Task<Status> load_stored_hours();
   Task<Status> measure_all_sizes();
-  Task<Status> upload_hours();
+  Task<Status> upload_hours(bool includes_open_hours);
   Task<Status> measure_current_size(catalog::TenantPtr tenant);
   Task<Status> measure_retained_size(catalog::TenantPtr tenant);
   void report_quota_usage(const proto::TenantRecord& tenant, uint64_t size_bytes);
 
   [[nodiscard]] bool is_current_size_due(const proto::TenantRecord& tenant) const;
   [[nodiscard]] bool is_retained_size_due(const proto::TenantRecord& tenant) const;
-  [[nodiscard]] const proto::TenantUsage& find_usage(int64_t hour, uint64_t tenant_id) const;
-  proto::TenantUsage& update_usage(const proto::TenantRecord& tenant);
 
   Cluster& cluster_;
   const LeaderElection& election_;
   const Duration upload_interval_;
-  Hours hours_;
+  UsageCache cache_;
   /// By agent: the after_time_us of the next request.
   std::map<std::string, int64_t> cursors_;
   /// By tenant id: when this controller last found new WAL.

@@ -1,32 +1,12 @@
 #include "controller/usage/usage_records.h"
 
-#include <absl/strings/numbers.h>
-#include <google/protobuf/util/message_differencer.h>
-
-#include "common/file.h"
+#include <algorithm>
 
 namespace baton::controller {
-namespace {
-
-constexpr std::string_view kObjectPrefix = "usage.";
-
-std::string get_usage_key(int64_t hour) { return fmt::format("{}{:08}", kObjectPrefix, hour); }
 
 void merge_sample(const proto::SizeSample& source, proto::SizeSample& target) {
   if (source.time_us() > target.time_us()) target = source;
 }
-
-/// Returns the object's ETag, or nullopt if there is no object.
-StatusOr<std::optional<std::string>> read_object(object_store::ObjectStore& store, int64_t hour,
-                                                 proto::HourlyUsage& usage) {
-  const StatusOr<object_store::Object> object = store.get(get_usage_key(hour));
-  if (absl::IsNotFound(object.status())) return std::nullopt;
-  RETURN_IF_ERROR(object.status());
-  RETURN_IF_ERROR(add_context(decode_stored_message(object->content, usage), get_usage_key(hour)));
-  return object->etag;
-}
-
-}  // namespace
 
 void merge_usage(const proto::HourlyUsage& source, proto::HourlyUsage& target) {
   for (const auto& [tenant_id, usage] : source.tenants()) {
@@ -60,32 +40,6 @@ proto::ComputeUsage sum_compute_usage(const proto::TenantUsage& usage) {
   proto::ComputeUsage total;
   for (const auto& [process_id, counters] : usage.computes()) add_compute_usage(counters, total);
   return total;
-}
-
-Status store_usage(object_store::ObjectStore& store, int64_t hour, const proto::HourlyUsage& usage) {
-  proto::HourlyUsage stored;
-  ASSIGN_OR_RETURN(const std::optional<std::string> etag, read_object(store, hour, stored));
-  proto::HourlyUsage merged = stored;
-  merge_usage(usage, merged);
-  if (google::protobuf::util::MessageDifferencer::Equals(stored, merged)) return OkStatus();
-  return store.put_conditionally(get_usage_key(hour), encode_stored_message(merged), etag).status();
-}
-
-StatusOr<proto::HourlyUsage> read_usage(object_store::ObjectStore& store, int64_t hour) {
-  proto::HourlyUsage usage;
-  RETURN_IF_ERROR(read_object(store, hour, usage).status());
-  return usage;
-}
-
-StatusOr<std::vector<int64_t>> list_usage_hours(object_store::ObjectStore& store, int64_t first_hour) {
-  ASSIGN_OR_RETURN(const auto objects, store.list(std::string(kObjectPrefix),
-                                                  get_usage_key(std::max<int64_t>(first_hour, 1) - 1)));
-  std::vector<int64_t> hours;
-  for (const object_store::ObjectInfo& object : objects) {
-    if (int64_t hour = 0; absl::SimpleAtoi(object.key.substr(kObjectPrefix.size()), &hour))
-      hours.push_back(hour);
-  }
-  return hours;
 }
 
 }  // namespace baton::controller

@@ -182,7 +182,10 @@ def test_branches_survive_expiry_and_deletion_of_their_ancestors(cluster):
     cluster.run("tenant", "delete", "grandchild", "--purge")
     main_timeline = get_timeline(cluster, "main")
     wait_until(
-        lambda: all(key.startswith((main_timeline, "template-", "catalog.backup")) for key in list_objects(cluster)),
+        lambda: all(
+            key.startswith((main_timeline, "template-", "catalog.backup", "usage", "audit."))
+            for key in list_objects(cluster)
+        ),
         "the deletion of every object of the three tenants and of the refused branches",
     )
 

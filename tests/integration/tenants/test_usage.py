@@ -6,7 +6,7 @@ import psycopg
 import pytest
 
 from support.api import ApiClient
-from support.control_plane import make_s3_client
+from support.control_plane import make_s3_client, select_controller
 from support.monitoring import get_http_addresses, list_metric_values, wait_for_event
 from support.waiting import wait_until
 
@@ -72,11 +72,35 @@ def test_usage_outlives_computes_nodes_and_its_tenant(new_cluster):
     assert all(row["hour"].endswith(":00:00.000000Z") for row in hours)
 
 
+def test_usage_survives_the_crash_of_all_but_one_controller_and_a_restart(new_cluster):
+    def get_wal_bytes():
+        return sum(row["wal_bytes"] for row in list_usage(cluster, "--tenant=main"))
+
+    cluster = new_cluster
+    cluster.start("--controllers=2")
+    with cluster.connect() as connection:
+        connection.execute(CREATE_TABLE)
+        insert_rows(connection, 10)
+    wal_sizes = []
+    for controller_id in ("controller-1", "controller-2"):
+        select_controller(cluster, controller_id)
+        wal_sizes.append(wait_until(lambda: (size := get_wal_bytes()) > 10 * MIB and size, "the usage of the insert"))
+    assert not read_usage_objects(cluster)
+    for node_id in ("controller-1", "agent-1", "agent-2"):
+        cluster.kill_node(node_id)
+    assert wal_sizes[1] <= get_wal_bytes() < 15 * MIB
+
+    cluster.stop()
+    cluster.start()
+    assert wal_sizes[1] <= get_wal_bytes() < 15 * MIB
+
+
 def test_storage_quota_refuses_only_growth(shared_cluster):
     shared_cluster.create_tenant("limited")
     with shared_cluster.connect("limited") as connection:
         connection.execute(CREATE_TABLE)
         insert_rows(connection, 40)
+        connection.execute("CREATE PROCEDURE truncate_items() LANGUAGE sql AS 'TRUNCATE item'")
         shared_cluster.run("tenant", "set", "limited", "--storage-quota=64MB")
         for _ in range(2):
             for statement in ("CREATE INDEX ON item (id)", "CREATE TABLE copy AS TABLE item"):
@@ -85,6 +109,7 @@ def test_storage_quota_refuses_only_growth(shared_cluster):
             with pytest.raises(psycopg.errors.DiskFull):
                 insert_rows(connection, 1)
             shared_cluster.swap("limited")
+        connection.execute("BEGIN; CALL truncate_items(); ROLLBACK")
         assert connection.execute("SELECT count(*) FROM item").fetchone() == (40 * 1024,)
         assert connection.execute("SELECT baton.get_outcome('unused')").fetchone() == ("aborted",)
         connection.execute("DELETE FROM item WHERE id % 40 > 0")
