@@ -1,5 +1,7 @@
 #include "controller/api/audit_log.h"
 
+#include <future>
+
 #include "cluster_status/tenant_record.h"
 #include "common/crypto.h"
 #include "controller/api/handlers.h"
@@ -17,6 +19,11 @@ constexpr std::string_view kObjectPrefix = "audit.";
 constexpr std::chrono::microseconds kOperationRetention = 24h;
 constexpr size_t kMaxWritesPerTransaction = 100;
 constexpr size_t kMaxMessageBytes = 1000;
+/// A year has 52,000 objects, and a filter may select few of their entries. A page ends after this many.
+constexpr size_t kMaxObjectsPerPage = 2000;
+constexpr size_t kConcurrentReadCount = 16;
+/// A cursor begins with a time of this many digits.
+constexpr size_t kTimeDigitCount = 16;
 
 std::string get_cursor(const AuditEntry& entry) {
   return get_audit_key(entry).substr(std::strlen(kAuditPrefix));
@@ -86,6 +93,17 @@ Json describe_entry(const AuditEntry& entry) {
           {"error", describe_error(status)}};
 }
 
+std::string get_first_cursor(const object_store::ObjectInfo& object) {
+  return object.key.substr(object.key.rfind('.') + 1);
+}
+
+StatusOr<proto::AuditEntryList> read_object(object_store::ObjectStore* store, const std::string& key) {
+  ASSIGN_OR_RETURN(const object_store::Object object, store->get(key));
+  proto::AuditEntryList list;
+  RETURN_IF_ERROR(add_context(decode_stored_message(object.content, list), key));
+  return list;
+}
+
 StatusOr<Json> read_page(const Call& call) {
   const node::Node& node = call.cluster->node;
   const proto::ApiArguments& arguments = call.arguments;
@@ -93,31 +111,51 @@ StatusOr<Json> read_page(const Call& call) {
       arguments.has_since_seconds() ? get_unix_time_us() - int64_t{arguments.since_seconds()} * 1'000'000 : 0;
   const std::string start_cursor =
       std::max(arguments.after(), fmt::format("{:016x}", std::max<int64_t>(start_time_us, 0)));
-  // An entry can be in several objects and in etcd.
-  std::map<std::string, Json> items;
+  // By cursor, since an entry can be in several objects and in etcd.
+  std::map<std::string, AuditEntry> entries;
   const auto add_entries = [&](const proto::AuditEntryList& list) {
     for (const AuditEntry& entry : list.entries()) {
-      if (get_cursor(entry) > start_cursor && is_in_scope(call, entry.project()) &&
-          (arguments.tenant().empty() || arguments.tenant() == entry.tenant_name()))
-        items[get_cursor(entry)] = describe_entry(entry);
-      if (items.size() > arguments.limit() + 1) items.erase(std::prev(items.end()));
+      if (is_in_scope(call, entry.project()) &&
+          (arguments.tenant().empty() || arguments.tenant() == entry.tenant_name()) &&
+          get_cursor(entry) > start_cursor)
+        entries[get_cursor(entry)] = entry;
+      if (entries.size() > arguments.limit() + 1) entries.erase(std::prev(entries.end()));
     }
   };
   // An entry leaves etcd after its upload, so this order of reads misses none.
-  ASSIGN_OR_RETURN(proto::AuditEntryList list, read_recent_entries(*node.etcd));
-  add_entries(list);
-  if (!node.object_store) return make_page(call, "entries", items);
-  const std::string prefix(kObjectPrefix);
-  ASSIGN_OR_RETURN(const auto objects, node.object_store->list(prefix, prefix + start_cursor));
-  for (const object_store::ObjectInfo& object : objects) {
-    if (items.size() > arguments.limit() &&
-        object.key.substr(object.key.rfind('.') + 1) > items.rbegin()->first)
-      continue;
-    ASSIGN_OR_RETURN(const object_store::Object stored, node.object_store->get(object.key));
-    RETURN_IF_ERROR(add_context(decode_stored_message(stored.content, list), object.key));
-    add_entries(list);
+  ASSIGN_OR_RETURN(const proto::AuditEntryList recent_list, read_recent_entries(*node.etcd));
+  add_entries(recent_list);
+  std::vector<object_store::ObjectInfo> objects;
+  if (node.object_store) {
+    const std::string prefix(kObjectPrefix);
+    ASSIGN_OR_RETURN(objects, node.object_store->list(prefix, prefix + start_cursor));
   }
-  return make_page(call, "entries", items);
+  std::ranges::stable_sort(objects, {}, get_first_cursor);
+  // If it is set, every entry before it has been read.
+  std::string end_cursor;
+  for (size_t index = 0; index < objects.size(); index += kConcurrentReadCount) {
+    const std::string cursor = get_first_cursor(objects[index]).substr(0, kTimeDigitCount);
+    if (entries.size() > arguments.limit() && cursor > entries.rbegin()->first) break;
+    if (index >= kMaxObjectsPerPage && cursor > start_cursor) {
+      end_cursor = cursor;
+      entries.erase(entries.upper_bound(end_cursor), entries.end());
+      break;
+    }
+    std::vector<std::future<StatusOr<proto::AuditEntryList>>> reads;
+    for (size_t read_index = index; read_index < std::min(index + kConcurrentReadCount, objects.size());
+         ++read_index)
+      reads.push_back(
+          std::async(std::launch::async, read_object, node.object_store.get(), objects[read_index].key));
+    for (auto& read : reads) {
+      ASSIGN_OR_RETURN(const proto::AuditEntryList list, read.get());
+      add_entries(list);
+    }
+  }
+  std::map<std::string, Json> items;
+  for (const auto& [cursor, entry] : entries) items[cursor] = describe_entry(entry);
+  Json page = make_page(call, "entries", items);
+  if (page["next"].is_null() && !end_cursor.empty()) page["next"] = end_cursor;
+  return page;
 }
 
 }  // namespace

@@ -5,6 +5,7 @@ import json
 import random
 import re
 import threading
+from concurrent.futures import ThreadPoolExecutor
 from datetime import datetime, timedelta
 
 import jsonschema
@@ -13,7 +14,7 @@ import pytest
 
 from support.api import ApiClient
 from support.cluster import BATON, CLIENT_ENVIRONMENT, REPOSITORY, run_program
-from support.control_plane import list_etcd_keys, list_stored_timelines, select_controller
+from support.control_plane import list_etcd_keys, list_stored_timelines, make_s3_client, select_controller
 from support.items import create_item_tenant, insert_item, list_items, run_sql
 from support.restored_machines import copy_disks, restore_disks
 from support.waiting import wait_until
@@ -322,6 +323,17 @@ def test_audit_log_outlives_its_tenant_and_etcd(new_cluster):
     admin = ApiClient(cluster, "admin")
     cursor = admin.fetch_result("GET", "/v1/audit?tenant=main&limit=2")["next"]
     assert admin.fetch_result("GET", f"/v1/audit?tenant=main&after={cursor}")["entries"] == entries[2:]
+
+    # A page reads at most 2,000 objects. These copies have the keys of earlier times.
+    s3_client = make_s3_client(cluster)
+    key = s3_client.list_objects_v2(Bucket="baton", Prefix="audit.")["Contents"][0]["Key"]
+    content = s3_client.get_object(Bucket="baton", Key=key)["Body"].read()
+    keys = [f"audit.{index:016x}-0.{index:016x}-0" for index in range(1, 2020)]
+    with ThreadPoolExecutor(8) as pool:
+        list(pool.map(lambda key: s3_client.put_object(Bucket="baton", Key=key, Body=content), keys))
+    page = admin.fetch_result("GET", "/v1/audit?tenant=main")
+    assert page["entries"] == [] and page["next"]
+    assert run_json(cluster, "audit", "--tenant=main") == entries
 
 
 @pytest.mark.parametrize("cause", ["expiry", "revocation", "wrong secret"])
