@@ -83,8 +83,15 @@ struct Workload {
 struct Results {
   /// Of requests at replayed and at future positions, from their scheduled start.
   std::array<std::vector<float>, 2> latencies_ms;
+  /// Of requests at replayed positions.
+  absl::flat_hash_map<const Tenant*, std::vector<float>> tenant_latencies_ms;
   uint64_t error_count = 0;
 };
+
+float get_percentile(std::vector<float>& latencies, size_t percent) {
+  std::ranges::sort(latencies);
+  return latencies.at(latencies.size() * percent / 100);
+}
 
 /// One thread's connections, one per tenant.
 class ClientGroup {
@@ -157,11 +164,11 @@ class ClientGroup {
       Client& client = clients_[index];
       get_value(client.channel.receive());
       for (; const auto frame = get_value(client.channel.read_frame()); --client.outstanding_count)
-        handle_reply(*frame);
+        handle_reply(*client.tenant, *frame);
     }
   }
 
-  void handle_reply(const rpc::Frame& frame) {
+  void handle_reply(const Tenant& tenant, const rpc::Frame& frame) {
     const Call call = calls_.extract(frame.request_id).mapped();
     if (frame.kind == rpc::FrameKind::kError) {
       BATON_CHECK(is_retryable(frame.get_error()), "{}", frame.get_error());
@@ -175,6 +182,7 @@ class ClientGroup {
                 "block={} is empty or differs between replies", call.block);
     results_.latencies_ms[call.is_future].push_back(
         static_cast<float>(to_seconds(Clock::now() - call.due_time) * 1e3));
+    if (!call.is_future) results_.tenant_latencies_ms[&tenant].push_back(results_.latencies_ms[0].back());
   }
 
   Workload& workload_;
@@ -220,11 +228,16 @@ void run_clients(Workload& workload, pid_t server_pid) {
     std::vector<float> latencies;
     for (const Results& results : thread_results)
       std::ranges::copy(results.latencies_ms[is_future], std::back_inserter(latencies));
-    std::ranges::sort(latencies);
     page_count += latencies.size();
     fmt::print("{} p50 {:.2f} p99 {:.2f} ms; ", is_future ? "future" : "replayed",
-               latencies.at(latencies.size() / 2), latencies.at(latencies.size() * 99 / 100));
+               get_percentile(latencies, 50), get_percentile(latencies, 99));
   }
+  float worst_p99_ms = 0;
+  for (Results& results : thread_results) {
+    for (auto& [tenant, latencies] : results.tenant_latencies_ms)
+      worst_p99_ms = std::max(worst_p99_ms, get_percentile(latencies, 99));
+  }
+  fmt::print("the worst tenant's replayed p99 {:.2f} ms; ", worst_p99_ms);
   fmt::print("{:.0f} pages/s, {} retryable errors, {:.1f} server cores\n",
              static_cast<double>(page_count) / seconds, error_count,
              (get_cpu_seconds(server_pid) - start_cpu_seconds) / seconds);

@@ -1,7 +1,9 @@
 """Loads one page server with the single-page requests of many tenants, a third at positions not yet replayed."""
 
+import time
 from concurrent.futures import ThreadPoolExecutor
 
+from bench.storage.page_reads import drop_cached_layers
 from bench.support.cluster import PROGRAM_DIRECTORY, TENANT, make_parser, run_parcel_workload, start_cluster
 from bench.support.commands import run_command
 
@@ -14,7 +16,10 @@ def main() -> None:
     parser.add_argument("--tenants", type=int, default=300)
     parser.add_argument("--rates", type=int, nargs="+", default=[33_334, 333_334, 0], help="requests/s; 0 saturates")
     parser.add_argument("--seconds", type=int, default=10, help="at each rate")
+    parser.add_argument("--from-disk", action="store_true", help="keep the layers out of the page cache")
     arguments = parser.parse_args()
+    if arguments.from_disk:
+        arguments.node_option.append("pageserver.page_cache_size=16MB")
     with start_cluster(arguments, "--pageservers=1") as cluster:
         cluster.create_tenant(["shared_buffers=256MB", *arguments.set])
         # Pages then consist of an image or an initial record, and a few updates.
@@ -36,8 +41,15 @@ def main() -> None:
         flags = [f"--address={node['address']}", f"--pid={node['pid']}", f"--secret_file={cluster.directory}/secret"]
         for rate in arguments.rates:
             load_flags = [*flags, f"--rate={rate}", f"--seconds={arguments.seconds}"]
-            result = run_command(PROGRAM_DIRECTORY / "pageserver_load_bench", *load_flags, input=tenant_lines)
-            print(f"{result}; server RSS {cluster.get_node_usage(node)['memory_bytes'] // 10**6} MB", flush=True)
+            with ThreadPoolExecutor(1) as executor:
+                program = PROGRAM_DIRECTORY / "pageserver_load_bench"
+                result = executor.submit(run_command, program, *load_flags, input=tenant_lines)
+                while arguments.from_disk and not result.done():
+                    drop_cached_layers(cluster)
+                    time.sleep(0.02)
+            print(
+                f"{result.result()}; server RSS {cluster.get_node_usage(node)['memory_bytes'] // 10**6} MB", flush=True
+            )
 
 
 if __name__ == "__main__":
