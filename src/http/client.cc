@@ -16,9 +16,13 @@
 namespace baton::http {
 namespace {
 
-constexpr size_t kMaxIdleSessionCount = 256;
+/// A page server has as many download threads. A request without an idle session needs a TLS handshake.
+constexpr size_t kMaxIdleSessionCount = 512;
 constexpr long kConnectTimeoutMs = 2000;
-constexpr long kBufferBytes = 256 * kKiB;
+/// libcurl allocates its buffers for each request. Up to this size they come from the thread's own cache, and
+/// a TLS record is no larger.
+constexpr long kSmallBufferBytes = 16 * kKiB;
+constexpr long kLargeBufferBytes = 256 * kKiB;
 constexpr int64_t kMaxReservedBytes = kGiB;
 constexpr Duration kPollInterval = 100ms;
 
@@ -101,8 +105,10 @@ class Transfer {
     curl_easy_setopt(handle_, CURLOPT_TCP_KEEPALIVE, 1L);
     curl_easy_setopt(handle_, CURLOPT_TCP_KEEPIDLE, 5L);
     curl_easy_setopt(handle_, CURLOPT_TCP_KEEPINTVL, 1L);
-    curl_easy_setopt(handle_, CURLOPT_BUFFERSIZE, kBufferBytes);
-    curl_easy_setopt(handle_, CURLOPT_UPLOAD_BUFFERSIZE, kBufferBytes);
+    curl_easy_setopt(handle_, CURLOPT_BUFFERSIZE,
+                     request_.url.starts_with("https:") ? kSmallBufferBytes : kLargeBufferBytes);
+    curl_easy_setopt(handle_, CURLOPT_UPLOAD_BUFFERSIZE,
+                     request_.body.empty() ? kSmallBufferBytes : kLargeBufferBytes);
     curl_easy_setopt(handle_, CURLOPT_ERRORBUFFER, error_text_.data());
     if (!tls_options.ca_file.empty()) {
       curl_easy_setopt(handle_, CURLOPT_CAINFO, tls_options.ca_file.c_str());

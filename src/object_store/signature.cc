@@ -5,6 +5,7 @@
 #include <openssl/evp.h>
 
 #include <array>
+#include <tuple>
 
 #include "common/bytes.h"
 #include "common/crypto.h"
@@ -38,17 +39,26 @@ std::string make_canonical_request(const SignedRequest& request) {
                      http::get_field(request.headers, kPayloadHashHeader));
 }
 
+/// The derivation takes four of a signature's five HMACs, and its result changes once a day.
+const std::string& get_signing_key(const std::string& day, const Credentials& credentials) {
+  thread_local std::tuple<std::string, std::string, std::string> inputs;
+  thread_local std::string key;
+  if (key.empty() || inputs != std::tie(credentials.secret_key, day, credentials.region)) {
+    inputs = {credentials.secret_key, day, credentials.region};
+    key = "AWS4" + credentials.secret_key;
+    for (const std::string& part : {day, credentials.region, {"s3"}, {"aws4_request"}})
+      key = compute_hmac_sha256(key, part);
+  }
+  return key;
+}
+
 }  // namespace
 
 std::string compute_signature(const SignedRequest& request, const Credentials& credentials) {
-  std::string key = "AWS4" + credentials.secret_key;
-  for (const std::string& part : {get_day(request), credentials.region, {"s3"}, {"aws4_request"}}) {
-    key = compute_hmac_sha256(key, part);
-  }
   const std::string text = fmt::format(
       "{}\n{}\n{}\n{}", kSignatureAlgorithm, http::get_field(request.headers, kDateHeader),
       get_scope(request, credentials), encode_hex(compute_sha256(make_canonical_request(request))));
-  return encode_hex(compute_hmac_sha256(key, text));
+  return encode_hex(compute_hmac_sha256(get_signing_key(get_day(request), credentials), text));
 }
 
 std::string make_authorization(const SignedRequest& request, const Credentials& credentials) {
