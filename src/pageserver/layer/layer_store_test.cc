@@ -29,6 +29,27 @@ TEST_F(LayerStoreTest, DamagedLocalFileIsAMiss) {
   shard_.expect_all_pages(shard_.lsn);
 }
 
+TEST_F(LayerStoreTest, RecordsThatFillAPageShareOneBlock) {
+  constexpr uint32_t kPageCount = 200;
+  const std::string record(200, 'r');
+  std::mt19937 random(1);
+  RunWriter writer(node_.cache, UINT64_MAX, [](const LayerPtr& layer) { return layer; });
+  for (uint32_t block = 0; block < kPageCount; ++block) {
+    for (uint64_t lsn = 20 + random() % 30; lsn > 0; --lsn) {
+      const VersionKind kind = lsn == 1 ? VersionKind::kInitialRecord : VersionKind::kRecord;
+      ASSERT_OK(writer.add_version(make_page_key(block), {Lsn(lsn), kind, record}));
+    }
+  }
+  const RunPtr run = get_value(writer.finish({}));
+
+  const IndexPtr index = get_value(node_.layers.get_index(*run->layers.front(), IoMode::kLocal));
+  for (uint32_t block = 0; block < kPageCount; ++block) {
+    const PageKey key = make_page_key(block);
+    EXPECT_EQ(index->find_block(key, Lsn(UINT64_MAX)), index->find_block(key, Lsn(1))) << block;
+  }
+  EXPECT_GE(index->get_block_count(), kPageCount * 9 / 10);
+}
+
 TEST_F(LayerStoreTest, CompactionReadsAroundDamagedLocalFiles) {
   write_run(20);
   write_run(20);

@@ -12,6 +12,9 @@ namespace {
 
 /// Below kPageSize, so that a block of images holds one.
 constexpr size_t kTargetBlockBytes = 8000;
+/// A block grows up to this size while it has a record without the version that the record applies to, so
+/// that one read serves the page. It covers the insertions that fill a page with the smallest rows.
+constexpr size_t kMaxBlockBytes = 20'000;
 /// journal/page-store-ingest.md compares the values.
 constexpr int kLz4Acceleration = 4;
 constexpr size_t kWriteBatchBytes = 512 * kKiB;
@@ -48,6 +51,9 @@ void RunWriter::start_layer(const PageKey& first_key) {
 }
 
 Status RunWriter::add_version(const PageKey& key, const Version& version) {
+  // The next key is taken to be as large as the last one.
+  if (key != last_key_ && block_bytes_ + (block_bytes_ - last_key_offset_) > kTargetBlockBytes)
+    RETURN_IF_ERROR(cut_block());
   if (!file_) start_layer(key);
   const bool is_new_key = key_hashes_.empty() || key != last_key_;
   if (!key_hashes_.empty()) {
@@ -59,6 +65,7 @@ Status RunWriter::add_version(const PageKey& key, const Version& version) {
   char* output = reserve_space(block_, block_bytes_, kMaxEntryHeaderBytes + version.bytes.size());
   const uint64_t tag = version.bytes.size() << kEntrySizeShift | static_cast<uint64_t>(version.kind);
   if (is_new_key || block_bytes_ == 0) {
+    last_key_offset_ = block_bytes_;
     output = copy_bytes(write_varint(output, tag | kHasKeyFlag), view_bytes(key));
     output = copy_bytes(output, view_bytes(version.lsn));
   } else {
@@ -67,14 +74,18 @@ Status RunWriter::add_version(const PageKey& key, const Version& version) {
   last_key_ = key;
   last_lsn_ = version.lsn;
   block_bytes_ = copy_bytes(output, version.bytes) - block_.data();
-  if (block_bytes_ < kTargetBlockBytes) return OkStatus();
+  const size_t limit_bytes = version.kind == VersionKind::kRecord ? kMaxBlockBytes : kTargetBlockBytes;
+  return block_bytes_ < limit_bytes ? OkStatus() : cut_block();
+}
 
+Status RunWriter::cut_block() {
   RETURN_IF_ERROR(finish_block());
   return written_bytes_ + output_bytes_ >= max_layer_bytes_ ? finish_layer() : OkStatus();
 }
 
 Status RunWriter::finish_block() {
   const int raw_bytes = static_cast<int>(std::exchange(block_bytes_, 0));
+  last_key_offset_ = 0;
   const int max_stored_bytes = LZ4_compressBound(raw_bytes);
   char* stored = reserve_space(output_, output_bytes_, max_stored_bytes);
   const int stored_bytes =

@@ -30,6 +30,8 @@ class RunWriter {
 
  private:
   void start_layer(const PageKey& first_key);
+  /// Finishes the block, and the layer if that is full.
+  Status cut_block();
   Status finish_block();
   Status write_output();
   Status finish_layer();
@@ -49,6 +51,8 @@ class RunWriter {
   /// Both buffers only grow; the counts give their content.
   std::string block_;
   size_t block_bytes_ = 0;
+  /// Where the entries of `last_key_` start in `block_`.
+  size_t last_key_offset_ = 0;
   std::string output_;
   size_t output_bytes_ = 0;
   uint64_t written_bytes_ = 0;
