@@ -3,12 +3,9 @@
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from bench.storage.page_reads import drop_cached_layers
+from bench.storage.page_reads import PAGESERVER, drop_cached_layers, read_counters
 from bench.support.cluster import PROGRAM_DIRECTORY, TENANT, make_parser, run_parcel_workload, start_cluster
 from bench.support.commands import run_command
-
-PARCEL_COUNT = 1_000_000
-PAGESERVER = "pageserver-1"
 
 
 def main() -> None:
@@ -16,6 +13,8 @@ def main() -> None:
     parser.add_argument("--tenants", type=int, default=300)
     parser.add_argument("--rates", type=int, nargs="+", default=[33_334, 333_334, 0], help="requests/s; 0 saturates")
     parser.add_argument("--seconds", type=int, default=10, help="at each rate")
+    parser.add_argument("--parcels", type=int, default=1_000_000)
+    parser.add_argument("--object-latency-ms", type=int, default=0)
     parser.add_argument("--from-disk", action="store_true", help="keep the layers out of the page cache")
     arguments = parser.parse_args()
     if arguments.from_disk:
@@ -23,8 +22,8 @@ def main() -> None:
     with start_cluster(arguments, "--pageservers=1") as cluster:
         cluster.create_tenant(["shared_buffers=256MB", *arguments.set])
         # Pages then consist of an image or an initial record, and a few updates.
-        flags = ["--load", f"--parcels={PARCEL_COUNT}", "--rate=50000", "--read-weight=0", "--seconds=1", "--warmup=1"]
-        run_parcel_workload(cluster.get_url(), *flags)
+        flags = ["--load", "--rate=50000", "--read-weight=0", "--seconds=1", "--warmup=1"]
+        run_parcel_workload(cluster.get_url(), f"--parcels={arguments.parcels}", *flags)
         cluster.run("psql", TENANT, "-c", "CREATE TABLE counter AS SELECT 0 AS value")
         cluster.run("tenant", "flush", TENANT)
 
@@ -39,7 +38,9 @@ def main() -> None:
         tenant_lines = "".join(f"{timelines[name]} {url}\n" for name, url in zip(names, urls))
         node = cluster.get_node(PAGESERVER)
         flags = [f"--address={node['address']}", f"--pid={node['pid']}", f"--secret_file={cluster.directory}/secret"]
+        cluster.run("blob", "fault", f"--latency-ms={arguments.object_latency_ms}")
         for rate in arguments.rates:
+            download_count = read_counters(cluster).get("downloads", 0)
             load_flags = [*flags, f"--rate={rate}", f"--seconds={arguments.seconds}"]
             with ThreadPoolExecutor(1) as executor:
                 program = PROGRAM_DIRECTORY / "pageserver_load_bench"
@@ -47,9 +48,9 @@ def main() -> None:
                 while arguments.from_disk and not result.done():
                     drop_cached_layers(cluster)
                     time.sleep(0.02)
-            print(
-                f"{result.result()}; server RSS {cluster.get_node_usage(node)['memory_bytes'] // 10**6} MB", flush=True
-            )
+            download_count = read_counters(cluster).get("downloads", 0) - download_count
+            memory_mb = cluster.get_node_usage(node)["memory_bytes"] // 10**6
+            print(f"{result.result()}; {download_count:.0f} GETs; server RSS {memory_mb} MB", flush=True)
 
 
 if __name__ == "__main__":
