@@ -78,9 +78,9 @@ Status check_is_restored(const proto::BackupIndex& index, const Records& records
     if (!record.has_history_end()) {
       if (is_known(entry)) continue;
     } else if (record.state() != TenantRecord::DELETING || (is_site_recovery && is_expired(record)) ||
-               (is_known(entry) &&
-                find_restored_lsn(records, record.timeline()) >=
-                    (entry.copy().is_final() ? get_min_end_lsn(record.history_end()) : entry.copy().end_lsn()))) {
+               (is_known(entry) && find_restored_lsn(records, record.timeline()) >=
+                                       (entry.copy().is_final() ? get_min_end_lsn(record.history_end())
+                                                                : entry.copy().end_lsn()))) {
       continue;
     }
     return make_error(StatusCode::kFailedPrecondition,
@@ -238,7 +238,8 @@ Status pin_entries(const Bucket& bucket, uint64_t job_id, const proto::BackupInd
   return OkStatus();
 }
 
-StatusOr<IndexWriter> IndexWriter::open(const Bucket& bucket, uint64_t catalog_id, const Records& records, const ExpiryPredicate& is_expired) {
+StatusOr<IndexWriter> IndexWriter::open(const Bucket& bucket, uint64_t catalog_id, const Records& records,
+                                        const ExpiryPredicate& is_expired) {
   IndexWriter writer;
   const uint64_t run_id = generate_random_id();
   // The collection of garbage removes the check objects, since no index lists them.

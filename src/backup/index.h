@@ -55,7 +55,8 @@ Status pin_entries(const Bucket& bucket, uint64_t job_id, const proto::BackupInd
 class IndexWriter {
  public:
   /// Refuses the index of another catalog, unless `records` continue all of its active and deleted tenants.
-  static StatusOr<IndexWriter> open(const Bucket& bucket, uint64_t catalog_id, const Records& records,
+  static StatusOr<IndexWriter> open(
+      const Bucket& bucket, uint64_t catalog_id, const Records& records,
       const ExpiryPredicate& is_expired = [](const proto::TenantRecord&) { return false; });
 
   /// Returns Aborted once another writer has taken over. After any other error, the write may have happened.

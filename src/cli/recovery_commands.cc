@@ -3,8 +3,8 @@
 #include "catalog/records.h"
 #include "cli/commands.h"
 #include "cli/table.h"
-#include "common/lost_data.h"
 #include "cli/tenant_access.h"
+#include "common/lost_data.h"
 #include "protocol/disaster_recovery.pb.h"
 
 namespace baton::cli {
@@ -110,8 +110,8 @@ Status recover_tenant(ClusterClient& cluster, const RecoveryOptions& options) {
                    cluster.call_role<proto::TenantRecovery>("controller", request, kRecoveryTimeout));
   fmt::print("\nTenant {} continues on timeline {} from {}.\n", options.name,
              TimelineId(result.new_timeline()), Lsn(result.end_lsn()));
-  fmt::print("Once its clients have resolved their tokens, run: baton tenant set {} --reset {}\n", options.name,
-             kDataLostAfterParameter);
+  fmt::print("Once its clients have resolved their tokens, run: baton tenant set {} --reset {}\n",
+             options.name, kDataLostAfterParameter);
   warn_of_unconfirmed_nodes(result);
   cluster.invalidate_catalog();
   ASSIGN_OR_RETURN(const auto tenant, cluster.find_tenant(options.name));

@@ -2,8 +2,9 @@
 
 namespace baton {
 
-/// The setting of a tenant that may lack its last commits after `backup restore` or `tenant recover`. Its value
-/// is the time or LSN up to which it has all of them. While it is set, no lost transaction gets a false outcome.
+/// The setting of a tenant that may lack its last commits after `backup restore` or `tenant recover`. Its
+/// value is the time or LSN up to which it has all of them. While it is set, no lost transaction gets a false
+/// outcome.
 inline constexpr const char* kDataLostAfterParameter = "baton.data_lost_after";
 
 }  // namespace baton

@@ -17,7 +17,8 @@ void record_exceeded_limit(int /*signal_number*/) { has_exceeded_limit = true; }
 void add_termination_cause(ErrorData* error) {
   if (has_exceeded_limit && error->elevel == FATAL && error->sqlerrcode == ERRCODE_ADMIN_SHUTDOWN) {
     error->message = pstrdup("terminating connection because the tenant exceeds its memory limit");
-    error->hint = pstrdup("Reduce work_mem or the number of concurrent queries, or raise the tenant's memory.");
+    error->hint =
+        pstrdup("Reduce work_mem or the number of concurrent queries, or raise the tenant's memory.");
   }
   if (next_emit_log_hook != nullptr) next_emit_log_hook(error);
 }

@@ -42,7 +42,8 @@ size_t enforce_memory_limit(pid_t postmaster_pid, std::span<const pid_t> system_
   size_t terminated_count = 0;
   for (const auto& [size_bytes, pid] : pids_by_size) {
     total_bytes += size_bytes;
-    if (total_bytes > limit_bytes && kill(pid, get_memory_limit_signal()) == 0 && kill(pid, SIGTERM) == 0) ++terminated_count;
+    if (total_bytes > limit_bytes && kill(pid, get_memory_limit_signal()) == 0 && kill(pid, SIGTERM) == 0)
+      ++terminated_count;
   }
   return terminated_count;
 }

@@ -159,13 +159,11 @@ Outcome resolve_outcome(text* token) {
               errhint(kIncompleteSourceHint));
     }
     if (data_lost_after[0] != '\0') {
-      ereport(
-          ERROR, errcode(ERRCODE_OBJECT_NOT_IN_PREREQUISITE_STATE),
-          errmsg("the outcome of token \"%s\" is unknown", text_to_cstring(token)),
-          errdetail("This tenant was recovered, and may lack commits after %s.",
-                    data_lost_after),
-          errhint("Once no client has a token from before the recovery, reset the tenant's setting %s.",
-                  kDataLostAfterParameter));
+      ereport(ERROR, errcode(ERRCODE_OBJECT_NOT_IN_PREREQUISITE_STATE),
+              errmsg("the outcome of token \"%s\" is unknown", text_to_cstring(token)),
+              errdetail("This tenant was recovered, and may lack commits after %s.", data_lost_after),
+              errhint("Once no client has a token from before the recovery, reset the tenant's setting %s.",
+                      kDataLostAfterParameter));
     }
     insert_aborted_token(token);
     outcome = Outcome::kAborted;

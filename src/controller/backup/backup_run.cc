@@ -45,7 +45,8 @@ Task<StatusOr<std::shared_ptr<BackupRun>>> BackupRun::begin(Cluster* cluster, pr
   CO_RETURN_IF_ERROR(co_await run->refresh_records());
   const uint64_t catalog_id = cluster->node.catalog->get_header().catalog_id();
   CO_ASSIGN_OR_RETURN(run->writer_, co_await call_bucket([&] {
-                        return backup::IndexWriter::open(run->bucket_, catalog_id, run->records_, has_retention_ended);
+                        return backup::IndexWriter::open(run->bucket_, catalog_id, run->records_,
+                                                         has_retention_ended);
                       }));
   run->adopt_committed_index();
   run->copies_ = run->committed_copies_;
