@@ -32,7 +32,7 @@ constexpr int kKernelPageBytes = 4096;
 constexpr size_t kKernelPagesPerBuffer = BLCKSZ / kKernelPageBytes;
 /// Per chunk of evicted pages, which limits the writes to the file cache to 128 MB/s.
 constexpr Duration kEvictionPause = 8ms;
-constexpr Duration kMaxCountInterval = 2s;
+constexpr Duration kCountInterval = 2s;
 
 struct ExpiryState {
   std::atomic<int> used_buffer_count;
@@ -45,11 +45,8 @@ int window_seconds = 0;
 double max_wait_percent = 0;
 ExpiryState* expiry_state = nullptr;
 
-int count_used_buffers() {
-  int used_count = 0;
-  for (int index = 0; index < NBuffers; ++index)
-    used_count += (pg_atomic_read_u32(&GetBufferDescriptor(index)->state) & BM_TAG_VALID) != 0;
-  return used_count;
+bool has_page(int index) {
+  return (pg_atomic_read_u32(&GetBufferDescriptor(index)->state) & BM_TAG_VALID) != 0;
 }
 
 char* get_buffer_memory(int index) { return BufferBlocks + size_t{BLCKSZ} * index; }
@@ -102,48 +99,63 @@ void free_buffers(int start_index, int end_index) {
   }
 }
 
+void release_empty_buffers(int start_index, int end_index) {
+  std::array<unsigned char, kChunkBufferCount * kKernelPagesPerBuffer> residency{};
+  if (mincore(get_buffer_memory(start_index), size_t{BLCKSZ} * (end_index - start_index), residency.data()) !=
+      0)
+    ereport(ERROR, errmsg("cannot determine which shared buffers are resident: %m"));
+  const auto is_resident = [&](int index) {
+    return (residency[(index - start_index) * kKernelPagesPerBuffer] & 1) != 0;
+  };
+  int pinned_start_index = start_index;
+  for (int index = start_index; index < end_index; ++index) {
+    if (is_resident(index) && pin_empty_buffer(GetBufferDescriptor(index))) continue;
+    free_buffers(std::exchange(pinned_start_index, index + 1), index);
+  }
+  free_buffers(pinned_start_index, end_index);
+}
+
 class BufferExpiry {
  public:
+  void count_pages() {
+    std::ranges::fill(chunk_page_counts_, 0);
+    int used_count = 0;
+    for (int index = 0; index < NBuffers; ++index) {
+      if (!has_page(index)) continue;
+      ++chunk_page_counts_[index / kChunkBufferCount];
+      ++used_count;
+    }
+    expiry_state->used_buffer_count = used_count;
+    surplus_count_ = used_count - min_buffer_count;
+  }
+
   void run_pass(Duration interval) {
     const Duration wait_time(expiry_state->read_wait_ticks.exchange(0));
-    is_aging_ = 100 * to_seconds(wait_time) <= max_wait_percent * to_seconds(interval);
-    surplus_count_ = expiry_state->used_buffer_count - min_buffer_count;
-    for (int index = 0; index < NBuffers; index += kChunkBufferCount) {
+    const bool is_aging = 100 * to_seconds(wait_time) <= max_wait_percent * to_seconds(interval);
+    ++pass_count_;
+    for (int start_index = 0; start_index < NBuffers; start_index += kChunkBufferCount) {
+      const int end_index = std::min(start_index + kChunkBufferCount, NBuffers);
       const int previous_surplus_count = surplus_count_;
-      expire_chunk(index, std::min(index + kChunkBufferCount, NBuffers));
+      // An eviction can raise an error, which would not release the pins of release_empty_buffers.
+      if (is_aging && chunk_page_counts_[start_index / kChunkBufferCount] > 0) {
+        for (int index = start_index; index < end_index; ++index) expire_page(index);
+      }
+      const int evicted_count = previous_surplus_count - surplus_count_;
+      // The buffers of dropped pages are found once per window.
+      if (evicted_count > 0 || (start_index / kChunkBufferCount + pass_count_) % kPassesPerWindow == 0)
+        release_empty_buffers(start_index, end_index);
       CHECK_FOR_INTERRUPTS();
-      if (surplus_count_ != previous_surplus_count)
-        pg_usleep(kEvictionPause / 1us * (previous_surplus_count - surplus_count_) / kChunkBufferCount);
+      if (evicted_count > 0) pg_usleep(kEvictionPause / 1us * evicted_count / kChunkBufferCount);
     }
     // This process handles no invalidation, so it must not keep the files of unlogged relations open.
     smgrdestroyall();
   }
 
  private:
-  void expire_chunk(int start_index, int end_index) {
-    std::array<unsigned char, kChunkBufferCount * kKernelPagesPerBuffer> residency{};
-    if (mincore(get_buffer_memory(start_index), size_t{BLCKSZ} * (end_index - start_index),
-                residency.data()) != 0)
-      ereport(ERROR, errmsg("cannot determine which shared buffers are resident: %m"));
-    const auto is_resident = [&](int index) {
-      return (residency[(index - start_index) * kKernelPagesPerBuffer] & 1) != 0;
-    };
-    // An eviction can raise an error, which would not release the pins of pin_empty_buffer.
-    for (int index = start_index; index < end_index; ++index) {
-      if (is_aging_ && is_resident(index)) expire_page(index);
-    }
-    int pinned_start_index = start_index;
-    for (int index = start_index; index < end_index; ++index) {
-      if (is_resident(index) && pin_empty_buffer(GetBufferDescriptor(index))) continue;
-      free_buffers(std::exchange(pinned_start_index, index + 1), index);
-    }
-    free_buffers(pinned_start_index, end_index);
-  }
-
   void expire_page(int index) {
     BufferDesc* buffer = GetBufferDescriptor(index);
     uint8_t& idle_count = idle_pass_counts_[index];
-    idle_count = age_buffer(buffer) ? 0 : std::min(idle_count + 1, kPassesPerWindow);
+    idle_count = !has_page(index) || age_buffer(buffer) ? 0 : std::min(idle_count + 1, kPassesPerWindow);
     if (idle_count < kPassesPerWindow || surplus_count_ <= 0) return;
     evict_page(buffer);
     --surplus_count_;
@@ -152,8 +164,9 @@ class BufferExpiry {
   std::vector<uint8_t> idle_pass_counts_ = std::vector<uint8_t>(NBuffers);
   /// The used buffers beyond baton.min_buffers.
   int surplus_count_ = 0;
-  /// Otherwise the pass only releases the buffers of dropped pages.
-  bool is_aging_ = true;
+  /// As of count_pages.
+  std::vector<int> chunk_page_counts_ = std::vector<int>(NBuffers / kChunkBufferCount + 1);
+  uint64_t pass_count_ = 0;
 };
 
 }  // namespace
@@ -168,10 +181,15 @@ extern "C" PGDLLEXPORT void baton_expire_buffers(Datum /*argument*/) {
   BufferExpiry expiry;
   TimePoint start_time = Clock::now();
   TimePoint end_time = start_time;
+  TimePoint count_time = start_time;
   const auto get_delay = [&] { return end_time + 1000ms * window_seconds / kPassesPerWindow - Clock::now(); };
   while (true) {
-    expiry_state->used_buffer_count = count_used_buffers();
-    sleep_in_worker(std::clamp<Duration>(get_delay() + 1ms, 0ms, kMaxCountInterval));
+    if (Clock::now() >= count_time) {
+      expiry.count_pages();
+      count_time = Clock::now() + kCountInterval;
+    }
+    sleep_in_worker(
+        std::max<Duration>(std::min<Duration>(get_delay(), count_time - Clock::now()) + 1ms, 0ms));
     if (ConfigReloadPending) {
       ConfigReloadPending = false;
       ProcessConfigFile(PGC_SIGHUP);
