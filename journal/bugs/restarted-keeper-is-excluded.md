@@ -13,6 +13,6 @@ would never have excluded a keeper whose disk hangs: it sends polls, but answers
 **What it hid.** The first of those seeds came before any that exposed three planted bugs, which therefore counted as found. `plant_bugs.py` now
 runs the failing seed without the bug too. The three name unit tests; the one for a revoked certificate did not exist.
 
-**What remains.** A keeper that really was silent stays excluded if the bucket and the third keeper fail before the release (seed 11632).
+**What remains.** A keeper that really was silent stays excluded if the bucket and the third keeper fail before the release: 1 of 40,000 schedules (seed 11632).
 
 **Test.** `RestartedKeeperIsNotExcludedForPollsThatItsPredecessorLost` and `KeeperThatSendsPollsButCannotSyncIsExcluded` in `src/keeper/recovery/exclusion_test.cc`.
