@@ -1,6 +1,7 @@
 #include "proxy/relay/relay_loop.h"
 
 #include <algorithm>
+#include <ctime>
 #include <thread>
 
 #include "common/crypto.h"
@@ -16,6 +17,18 @@ constexpr Duration kUnusedSessionTime = 1s;
 constexpr Duration kTransferTimeout = 100ms;
 /// A thread with less work than this sleeps at once.
 constexpr double kPollingUtilization = 0.05;
+/// A batch of this many sessions delays each of them by about 0.5 ms. Utilization is a later and weaker sign,
+/// since it omits epoll's own time.
+constexpr size_t kBacklogSessionCount = 32;
+constexpr double kBacklogTimeShare = 0.6;
+/// Batches also grow while the thread waits for a CPU, which more threads would not change.
+constexpr double kBacklogCpuShare = 0.8;
+
+Duration read_thread_cpu_time() {
+  timespec time{};
+  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
+  return time.tv_sec * 1s + time.tv_nsec * 1ns;
+}
 
 }  // namespace
 
@@ -129,7 +142,9 @@ void RelayLoop::run() {
     if (has_tasks_) run_tasks();
     // Replies come first: those that are already here cannot depend on requests that are not yet sent.
     router_.serve_links();
+    const bool is_large_batch = run_queue_.size() >= kBacklogSessionCount;
     serve_connections();
+    if (is_large_batch) backlog_time_ += Clock::now() - now_;
   }
 }
 
@@ -199,6 +214,9 @@ void RelayLoop::transfer_connection(ClientConnection& connection) {
 void RelayLoop::run_tick() {
   const Duration interval = now_ - std::exchange(last_tick_time_, now_);
   utilization_ = (utilization_ + 1 - to_seconds(std::exchange(idle_time_, {})) / to_seconds(interval)) / 2;
+  const Duration previous_cpu_time = std::exchange(cpu_time_, read_thread_cpu_time());
+  is_backlogged_ = std::exchange(backlog_time_, {}) >= kBacklogTimeShare * interval &&
+                   cpu_time_ - previous_cpu_time >= kBacklogCpuShare * interval;
   const Duration elapsed = std::min(interval, kMaxTickTime);
   router_.handle_tick(elapsed);
   keepers_.probe_keepers();

@@ -54,6 +54,8 @@ class RelayLoop {
   void set_drain_phase(DrainPhase phase, std::string cause);
   /// Returns the recent fraction of time that the thread spent working.
   [[nodiscard]] double get_utilization() const { return utilization_; }
+  /// Returns whether the thread spent most of its last tick on large batches of sessions.
+  [[nodiscard]] bool is_backlogged() const { return is_backlogged_; }
 
   /// Only for the relay thread.
   ClientConnection* find_connection(uint64_t connection_id);
@@ -79,6 +81,9 @@ class RelayLoop {
   TimePoint now_;
   TimePoint last_tick_time_;
   Duration idle_time_{};
+  Duration backlog_time_{};
+  /// The thread's total at the last tick.
+  Duration cpu_time_{};
   KeeperStreams keepers_;
   SessionRouter router_;
   std::vector<char> scratch_;
@@ -95,6 +100,7 @@ class RelayLoop {
       "baton_proxy_session_transfers_total", "Sessions that moved to another relay thread.");
 
   std::atomic<double> utilization_ = 0;
+  std::atomic<bool> is_backlogged_ = false;
   std::atomic<bool> has_tasks_ = false;
   std::mutex mutex_;
   /// Bounded by the limits on connections.

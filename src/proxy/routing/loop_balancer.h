@@ -23,9 +23,6 @@ class LoopBalancer {
   Task<> run();
 
  private:
-  /// Returns the tenant's first loop whose utilization is below `limit`, or null.
-  [[nodiscard]] RelayLoop* find_first_loop(TimelineId timeline, double limit) const;
-  void balance_link(const LinkPtr& link);
   Task<> transfer_sessions(LinkPtr source, RelayLoop* target_loop, size_t session_count);
 
   Executor executor_;
