@@ -39,6 +39,7 @@ inline constexpr char kBindComplete = '2';
 inline constexpr char kCloseComplete = '3';
 inline constexpr char kCommandComplete = 'C';
 inline constexpr char kCopyInResponse = 'G';
+inline constexpr char kCopyData = 'd';
 inline constexpr char kDataRow = 'D';
 inline constexpr char kEmptyQueryResponse = 'I';
 inline constexpr char kError = 'E';

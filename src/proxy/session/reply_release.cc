@@ -18,10 +18,10 @@ std::string_view find_last_message(std::string_view bytes, uint64_t offset) {
   return message;
 }
 
-/// Returns the size of the whole DataRow messages at the start of `bytes`.
-size_t measure_leading_rows(std::string_view bytes) {
+/// Returns the size of the whole messages of `type` at the start of `bytes`.
+size_t measure_leading_rows(std::string_view bytes, char type) {
   size_t offset = 0;
-  while (offset + kMessageHeaderBytes <= bytes.size() && bytes[offset] == backend::kDataRow) {
+  while (offset + kMessageHeaderBytes <= bytes.size() && bytes[offset] == type) {
     const size_t size_bytes = size_t{1} + load_uint32(&bytes[offset + 1]);
     if (size_bytes < kMessageHeaderBytes || offset + size_bytes > bytes.size()) break;
     offset += size_bytes;
@@ -165,12 +165,13 @@ size_t ClientSession::forward_messages(std::string_view bytes) {
         remaining_message_bytes_ = message_bytes;
     } else {
       const size_t output_bytes = client_output_.size();
-      const bool is_row = rest[0] == backend::kDataRow;
+      const char type = rest[0];
+      const bool is_row = type == backend::kDataRow || type == backend::kCopyData;
       forward_message(rest.substr(0, message_bytes));
       rest.remove_prefix(message_bytes);
       if (!is_row || phase_ == Phase::kClosed || client_output_.size() == output_bytes) continue;
       // The rows that follow a shown row change no state.
-      const size_t row_bytes = measure_leading_rows(rest);
+      const size_t row_bytes = measure_leading_rows(rest, type);
       client_output_.append(rest.substr(0, row_bytes));
       rest.remove_prefix(row_bytes);
     }
