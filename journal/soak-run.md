@@ -30,7 +30,7 @@ for the sustained rate, no run of 30 minutes and no run in three zones has been 
 A soak run of 60 s offered 10,000 transactions/s on 6.4 GB of data, with 640 MB of memory. The peer had no late transaction. Baton had 61%, with a write p99 of 0.4 to 1.3 s
 even before its machine failed, and two sessions ended with "the compute has ended the session". In a second run, on 86a9a3c with 1.9 GB, 43% were late and the kernel's log showed
 that it had killed backends: **a compute with 160 MB of shared buffers and 128 clients does not fit in 640 MB**, whereas the peer does. That probably
-also ended the two sessions. The default of 1,024 MB has not run at full size.
+also [ended the two sessions](bugs/killed-backend-ends-its-session.md). The default of 1,024 MB has not run at full size.
 
 ## First search on a quiet machine
 One search per system at 484fe503, on 32 cores, with 5 GB of data and trials of only 30 s: `--memory-mb 512 --trial-seconds 30 --warmup 10 --seconds 0 --peer-wal-mb 2048`, and `retention=1min` for Baton. It gave no sustained rate for either system.

@@ -2,7 +2,7 @@
 
 **Problem.** With 128 clients, transactions of several statements ran at 0.67 to 0.74 times the peer's rate
 [with 13 of 32 cores idle](page-stamps.md). The suspects were the gateway's thread, the relay threads and the term check.
-**The target of 1.2 times the peer is still missed.** This is the profile; nothing has been changed since.
+**The target of 1.2 times the peer is still missed.** This is the profile. Only the [balancing of relay threads](relay-balancing.md) has changed since.
 
 ## Method
 
@@ -51,11 +51,14 @@ Each hop takes two to three times as long with 128 clients as with 16.
 - The idle loops were meant to bound the cost of waking a halted CPU. They more than halved the rate of 16 clients, probably
   because polling threads yield to them, so they bound nothing.
 
-## Untried
+## Not built
 
-| Option | Estimate from the tables |
-| --- | --- |
-| Keep woken backends off the gateway's CPU | 7 to 18% with 128 clients |
-| Answer `BEGIN` in the gateway | About 5% of a transfer: three stages of one statement in six |
-| Several gateway threads | Below 30%, which is the share of the three stages that wait for the gateway or its wake-ups |
-| Add relay threads sooner | The first seconds of a burst |
+| Option | Estimate | State |
+| --- | --- | --- |
+| Keep woken backends off the gateway's CPU | At most the 7 to 18% above, whose affinities also moved every other process | Written, never measured, and so left out. A polling gateway publishes `sched_getcpu()` at most every 50 ms, and each backend removes that CPU from its affinity before it sleeps. That binds nothing, and affects only tenants above 30,000 requests/s |
+| Answer `BEGIN` in the gateway | About 5% of a transfer: three stages of one statement in six | Not tried. The replay needs the gateway's time for `now()`, must be fatal if it fails, and must be known to drains and cancel requests |
+| Several gateway threads | Below 30%, which is the share of the three stages that wait for the gateway or its wake-ups | Not tried. One thread has an extrapolated limit of 270,000 requests/s, twice the highest measured rate |
+| A limit on open transactions | Backends need about a quarter less CPU time with 16 than with 128 | Not tried. CPUs are idle in this profile |
+| `wal_buffers` and the ingest window in seconds of WAL | None | Not tried |
+| One process for the gateway and the proposer of a quiet tenant | Its commit costs the gateway 380 µs and the proposer 410 | Not tried. The target of less CPU time than the peer was missed at 1.3 times, and was not measured again |
+| Resume points with every chunk, instead of the proxy's inferences | No speed | Only commit records [say how a request continues](bugs/lost-commit-reply-gives-unknown-outcome.md). `ClientSession` still infers the rest from command tags and SQL prefixes |
