@@ -153,11 +153,8 @@ Status run_in_write_block(const WriteBlock& block, std::string_view database_nam
                                  : fmt::format("{} is still blocked ({})", database_name, undo_status));
 }
 
-/// `stream` leads from the tenant to its former source.
-Status copy_state_back(const ImportStream& stream, const WriteBlock& block, Duration timeout) {
-  const TimePoint deadline = Clock::now() + timeout;
-  RETURN_IF_ERROR(block.begin(deadline));
-  RETURN_IF_ERROR(check_no_subscriptions(stream.source_database));
+/// Here and in the next function, `stream` leads from the tenant to its former source.
+Status check_all_data_is_published(const ImportStream& stream) {
   ASSIGN_OR_RETURN(const std::string tables, stream.list_unpublished_tables());
   if (!tables.empty()) {
     return make_error(StatusCode::kFailedPrecondition,
@@ -165,6 +162,21 @@ Status copy_state_back(const ImportStream& stream, const WriteBlock& block, Dura
                       "publication {1}, and run ALTER SUBSCRIPTION {1} REFRESH PUBLICATION in the source",
                       tables, stream.slot_name);
   }
+  ASSIGN_OR_RETURN(const std::string object_count,
+                   run_query(stream.source_database, "SELECT count(*) FROM pg_largeobject_metadata"));
+  if (object_count == "0") return OkStatus();
+  return make_error(
+      StatusCode::kFailedPrecondition,
+      "the tenant has {} large objects, which no subscription copies: move them with pg_dump, and "
+      "unlink them in the tenant",
+      object_count);
+}
+
+Status copy_state_back(const ImportStream& stream, const WriteBlock& block, Duration timeout) {
+  const TimePoint deadline = Clock::now() + timeout;
+  RETURN_IF_ERROR(block.begin(deadline));
+  RETURN_IF_ERROR(check_no_subscriptions(stream.source_database));
+  RETURN_IF_ERROR(check_all_data_is_published(stream));
   RETURN_IF_ERROR(stream.wait_for_commits(deadline));
   RETURN_IF_ERROR(copy_sequences(stream, kIsNoExtensionMember));
   ASSIGN_OR_RETURN(const std::string view_names, read_populated_views(stream.source_database));
@@ -194,6 +206,10 @@ Status return_to_source(const ImportStream& import_stream, const std::string& te
     RETURN_IF_ERROR(run_in_write_block(block, "the tenant", stream.slot_name,
                                        [&] { return copy_state_back(stream, block, timeout); }));
   }
+  ASSIGN_OR_RETURN(const auto table_names,
+                   list_unpublished_extension_tables(stream.source_database, stream.slot_name));
+  for (const std::string& name : table_names)
+    fmt::print(stderr, "note: changes to the extension's table {} are not copied back\n", name);
   fmt::print(stderr,
              "the source has all data of tenant {}: open it if it is closed, and point the clients at it\n",
              tenant_name);

@@ -30,7 +30,7 @@ inline constexpr std::string_view kOriginFilePrefix = "baton_replication_origin_
 inline constexpr std::string_view kTerminationFilePrefix = "baton_replication_terminated_";
 /// A stored proto::Requirements.
 inline constexpr const char* kRequirementsFile = "baton_replication_requirements";
-/// The decimal timestamp of the last minute whose runs pg_cron has started.
+/// The timeline and the timestamp of the last minute whose runs pg_cron has started, in decimal.
 inline constexpr const char* kCronMinuteFile = "baton_replication_cron_minute";
 
 struct StoredSlotHeader {

@@ -1,10 +1,11 @@
 #include "compute/sql/cron_progress.h"
 
-#include <cstdlib>
 #include <optional>
+#include <sstream>
 
 #include "common/file.h"
 #include "compute/logical/stored_state.h"
+#include "compute/spec.h"
 #include "wal/replication_files.h"
 
 #include "compute/postgres_api.h"
@@ -18,8 +19,14 @@ extern "C" {
 namespace baton::compute {
 namespace {
 
+/// A new timeline ignores the minute that it inherits, because a restore must not repeat the runs that it
+/// undoes.
 TimestampTz read_stored_minute() {
-  return std::strtoll(read_file(wal::kCronMinuteFile).value_or("0").c_str(), nullptr, 10);
+  std::istringstream content(read_file(wal::kCronMinuteFile).value_or(""));
+  uint64_t timeline = 0;
+  TimestampTz minute = 0;
+  content >> timeline >> minute;
+  return timeline == get_spec().timeline() ? minute : 0;
 }
 
 void store_minute(TimestampTz minute) {
@@ -28,7 +35,8 @@ void store_minute(TimestampTz minute) {
   StartTransactionCommand();
   GetTopTransactionId();
   ForceSyncCommit();
-  save_cron_minute_file(minute == 0 ? "" : psprintf(INT64_FORMAT, minute));
+  save_cron_minute_file(
+      minute == 0 ? "" : psprintf(UINT64_FORMAT " " INT64_FORMAT, get_spec().timeline(), minute));
   CommitTransactionCommand();
   MemoryContextSwitchTo(caller_context);
 }

@@ -161,6 +161,7 @@ def test_cron_run_that_falls_due_without_a_primary_starts_once(cluster):
     minute_path = Path(cluster.get_tenant("jobs")["primary"]["data_dir"]) / "baton_replication_cron_minute"
     wait_until(minute_path.exists, "the launcher to see the job")
     cluster.query("CREATE TABLE later_commit ()", name="jobs")
+    [(earlier_time,)] = cluster.query("SELECT clock_timestamp()::text", name="jobs")
     agents = cluster.list_nodes("agent")
     wait_until(lambda: time.time() % 60 < 55, "a time before the end of a minute")
     due_time = time.time() // 60 * 60 + 60
@@ -174,6 +175,12 @@ def test_cron_run_that_falls_due_without_a_primary_starts_once(cluster):
         interrupt(cluster, "jobs")
         time.sleep(2)
     assert count_runs() <= 1 + (time.time() - due_time) // 60
+
+    cluster.run("tenant", "restore", "jobs", "--at", earlier_time)
+    query = "SELECT 1 FROM pg_stat_activity WHERE application_name = 'pg_cron scheduler'"
+    wait_until(lambda: cluster.query(query, name="jobs", admin=True), "the restored tenant's launcher")
+    time.sleep(2)
+    assert count_runs() <= (time.time() - due_time) // 60
 
 
 def test_import_keeps_partition_maintenance_disabled_until_it_is_enabled(shared_cluster):

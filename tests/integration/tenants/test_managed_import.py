@@ -224,7 +224,10 @@ def test_checksums_are_of_one_position_while_the_source_is_written(start_source)
             ]
         )
         writer.execute(statement)
+        # A subscription commits one transaction at a time, so an unlimited writer could outrun it.
+        wait_until(lambda: writer.execute(lag_query).fetchone()[0] < 100_000, "the subscription", interval=0.01)
 
+    lag_query = "SELECT pg_current_wal_lsn() - min(confirmed_flush_lsn) FROM pg_replication_slots WHERE NOT temporary"
     source, generator = start_source(), random.Random(1)
     execute_on(
         source.url,
@@ -278,7 +281,9 @@ def test_reverse_replication_lets_the_clients_go_back(shared_cluster, start_sour
         assert "own settings again: the source lacks the rows of public.later" in source.get_refusal(
             "cutover", "--back"
         )
-        source.query_tenant("DROP TABLE later")
+        source.query_tenant("DROP TABLE later; SELECT lo_create(7)")
+        assert "has 1 large objects" in source.get_refusal("cutover", "--back")
+        source.query_tenant("SELECT lo_unlink(7)")
         assert "the source has all data" in source.run("cutover", "--back").stderr
 
     assert compute_table_digests(owner_url) == compute_table_digests(shared_cluster.get_url("depot", admin=True))
