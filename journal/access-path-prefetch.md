@@ -28,6 +28,12 @@ the waits for batches are not counted, so the table is no speed claim. `./baton 
 
 A node starts to batch after four misses, so a statement on cached data pays one comparison per row.
 
+## The rows of a GiST scan
+
+The scan's 211 demand reads were the first missing heap page of each leaf, and made it take 3.4 times as long as plain PostgreSQL. It now also prefetches the heap pages of the
+next queued leaves, which leaves 16. Evaluating the conditions ahead would run user's code, so it takes all entries for matches, and only while half of the current leaf's are.
+[page-path-targets.md](page-path-targets.md) has the times.
+
 **A wrong guess.** `VACUUM`'s second pass still made 131 demand reads. A prefetch skips a page whose WAL is unflushed, and the first pass had just evicted those. It now flushes between the passes.
 
 **Not covered.** Nested loops under `LIMIT` or in parallel workers, correlated subqueries, `INSERT` into a partitioned table, nearest-neighbour scans, GIN and SP-GiST.

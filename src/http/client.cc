@@ -25,8 +25,8 @@ constexpr long kSmallBufferBytes = 16 * kKiB;
 constexpr long kLargeBufferBytes = 256 * kKiB;
 constexpr int64_t kMaxReservedBytes = kGiB;
 constexpr Duration kPollInterval = 100ms;
-/// A hedged request takes a TLS handshake, which costs as much CPU time as 30 small requests. Without a limit,
-/// a busy process delays further responses with the copies that it sends for delayed ones.
+/// A hedged request takes a TLS handshake, which costs as much CPU time as 30 small requests. Without a
+/// limit, a busy process delays further responses with the copies that it sends for delayed ones.
 constexpr Duration kMinMeanHedgeInterval = 20ms;
 constexpr int kMaxHedgeBurstCount = 50;
 

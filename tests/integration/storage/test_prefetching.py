@@ -6,7 +6,7 @@ from concurrent.futures import ThreadPoolExecutor
 import psycopg
 import pytest
 
-from support.access_paths import ACCESS_PATHS, DISABLED_PLANS, KEYS, SCHEMA
+from support.access_paths import ACCESS_PATHS, DISABLED_PLANS, KEYS, SCHEMA, AccessPath
 from support.computes import crash_primary
 from support.storage import evict_user_pages, get_storage_statistics, get_value
 
@@ -129,15 +129,27 @@ def path_connection(shared_cluster):
         yield connection
 
 
+def count_cold_reads(connection, path):
+    path.prepare_data(connection)
+    evict_user_pages(connection)
+    previous_counts = get_storage_statistics(connection)
+    path.run_statement(connection)
+    return {key: count - previous_counts[key] for key, count in get_storage_statistics(connection).items()}
+
+
+def test_gist_scan_prefetches_the_rows_of_its_next_leaves_only_if_most_match(path_connection):
+    assert count_cold_reads(path_connection, ACCESS_PATHS["gist_scan"])["round_trips"] < 100
+
+    one_line = AccessPath("SELECT count(value) FROM item WHERE location <@ box '((0, 7), (199, 7))'", 200)
+    counts = count_cold_reads(path_connection, one_line)
+
+    assert counts["pages_prefetched"] < 1.2 * counts["pages_read"]
+
+
 @pytest.mark.parametrize("name", ACCESS_PATHS)
 def test_access_path_reads_its_pages_in_batches(path_connection, name):
-    ACCESS_PATHS[name].prepare_data(path_connection)
-    evict_user_pages(path_connection)
-    previous_counts = get_storage_statistics(path_connection)
+    counts = count_cold_reads(path_connection, ACCESS_PATHS[name])
 
-    ACCESS_PATHS[name].run_statement(path_connection)
-
-    counts = {key: count - previous_counts[key] for key, count in get_storage_statistics(path_connection).items()}
     assert counts["pages_read"] > 500
     assert counts["round_trips"] < counts["pages_read"] / 8
     assert counts["pages_prefetched"] < 2 * counts["pages_read"]
