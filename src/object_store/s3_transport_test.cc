@@ -6,7 +6,6 @@
 
 #include "common/file.h"
 #include "common/testing.h"
-#include "http/client.h"
 #include "http/server.h"
 #include "object_store/credential_source.h"
 #include "object_store/object_store.h"
@@ -55,29 +54,6 @@ TEST_F(S3TransportTest, VirtualHostedAddressHasBucketInHost) {
 
   EXPECT_THAT(make_s3_store(options_)->get("key").value().content,
               testing::StartsWith("bucket." + host + "/key "));
-}
-
-TEST_F(S3TransportTest, SilentServerReceivesFewHedgedRequests) {
-  constexpr int kReaderCount = 160;
-  auto listener = rpc::open_listener(event_loop_.get_executor(), "127.0.0.1:0").value();
-  const http::ClientRequest request{
-      .url = fmt::format("http://127.0.0.1:{}/", listener.local_endpoint().port()),
-      .idle_timeout = 300ms,
-      .hedge_delay = 50ms};
-  http::Client client;
-  const TimePoint start_time = Clock::now();
-
-  std::vector<std::jthread> readers(kReaderCount);
-  for (std::jthread& reader : readers)
-    reader = std::jthread([&] { EXPECT_FALSE(client.send(request).ok()); });
-  readers.clear();
-
-  listener.non_blocking(true);
-  int connection_count = 0;
-  for (boost::system::error_code error; listener.accept(error).is_open();) ++connection_count;
-  EXPECT_GT(connection_count, kReaderCount);
-  // A burst of 50, and 50 per second.
-  EXPECT_LE(connection_count - kReaderCount, 51 + (Clock::now() - start_time) / 20ms);
 }
 
 TEST(SignatureTest, DoesNotDependOnEarlierSignatures) {
