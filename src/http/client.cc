@@ -25,20 +25,6 @@ constexpr long kSmallBufferBytes = 16 * kKiB;
 constexpr long kLargeBufferBytes = 256 * kKiB;
 constexpr int64_t kMaxReservedBytes = kGiB;
 constexpr Duration kPollInterval = 100ms;
-/// A hedged request takes a TLS handshake, which costs as much CPU time as 30 small requests. Without a
-/// limit, a busy process delays further responses with the copies that it sends for delayed ones.
-constexpr Duration kMinMeanHedgeInterval = 20ms;
-constexpr int kMaxHedgeBurstCount = 50;
-
-/// Returns whether this process may send another hedged request.
-bool try_admit_hedge(TimePoint now) {
-  static std::mutex mutex;
-  static TimePoint refill_time;
-  const std::lock_guard lock(mutex);
-  if (refill_time >= now + kMaxHedgeBurstCount * kMinMeanHedgeInterval) return false;
-  refill_time = std::max(refill_time, now) + kMinMeanHedgeInterval;
-  return true;
-}
 
 std::string get_url_part(CURLU* url, CURLUPart part) {
   char* text = nullptr;
@@ -227,10 +213,8 @@ class Client::Session {
                           to_milliseconds(request.idle_timeout));
       }
       if (now - start_time >= hedge_delay) {
-        const bool needs_hedge = !transfers.front().has_response_begun();
-        const bool is_postponed = needs_hedge && !try_admit_hedge(now);
-        hedge_delay = is_postponed ? 2 * (now - start_time) : Duration::max();
-        if (needs_hedge && !is_postponed) transfers.emplace_back(multi_, request, tls_options);
+        hedge_delay = Duration::max();
+        if (!transfers.front().has_response_begun()) transfers.emplace_back(multi_, request, tls_options);
       }
       const Duration wait = std::min(
           {kPollInterval, request.idle_timeout - (now - progress_time), hedge_delay - (now - start_time)});
