@@ -76,8 +76,11 @@ void CachedFile::record_hit(uint64_t offset, uint64_t size_bytes) {
 void CachedFile::update_flags() {
   is_obsolete_ = uses_.empty();
   is_history_ = std::ranges::all_of(uses_, [](const auto& use) { return use.second == FileUse::kHistory; });
-  is_reclaimable_ =
-      std::ranges::none_of(uses_, [](const auto& use) { return use.second == FileUse::kCurrent; });
+  const auto has_use = [this](FileUse use) {
+    return std::ranges::any_of(uses_, [&](const auto& entry) { return entry.second == use; });
+  };
+  is_followed_ = !has_use(FileUse::kCurrent) && has_use(FileUse::kFollowed);
+  is_reclaimable_ = !has_use(FileUse::kCurrent) && !has_use(FileUse::kFollowed);
 }
 
 Status DiskCache::load(const absl::flat_hash_set<uint64_t>& referenced_ids) {
@@ -182,8 +185,8 @@ void DiskCache::update_size(CachedFile& file, int descriptor) {
   file.contiguous_bytes_ = find_contiguous_bytes(descriptor, disk_bytes);
 }
 
-void DiskCache::evict_cold_extents(CachedFile& file) {
-  if (file.is_pinned || file.disk_bytes_ == 0 || file.is_new_.exchange(false)) return;
+void DiskCache::evict_cold_extents(CachedFile& file, bool advances_clock) {
+  if (file.is_pinned || file.disk_bytes_ == 0 || (advances_clock && file.is_new_.exchange(false))) return;
   CachedFile::HitCounts* counts = file.hit_counts_;
   if (counts == nullptr || std::ranges::all_of(*counts, [](const auto& count) { return count == 0; }))
     return evict(file);
@@ -196,7 +199,7 @@ void DiskCache::evict_cold_extents(CachedFile& file) {
                   static_cast<off_t>(begin * CachedFile::kExtentBytes),
                   static_cast<off_t>((extent - begin) * CachedFile::kExtentBytes));
     }
-    if (extent < counts->size()) --(*counts)[extent];
+    if (advances_clock && extent < counts->size()) --(*counts)[extent];
     begin = extent + 1;
   }
   update_size(file, descriptor->get());
@@ -217,8 +220,9 @@ void DiskCache::evict(CachedFile& file) {
   remove_file_in_steps(path).IgnoreError();
 }
 
-bool DiskCache::has_room(uint64_t size_bytes) const {
-  return disk_bytes_ + size_bytes <= get_low_watermark(capacity_bytes_) + reclaimable_bytes_;
+bool DiskCache::has_room(uint64_t size_bytes, bool is_owner) const {
+  const uint64_t evictable_bytes = reclaimable_bytes_ + (is_owner ? unread_followed_bytes_.load() : 0);
+  return disk_bytes_ + size_bytes <= get_low_watermark(capacity_bytes_) + evictable_bytes;
 }
 
 bool DiskCache::has_evicted_recently() const {
@@ -227,11 +231,15 @@ bool DiskCache::has_evicted_recently() const {
 
 void DiskCache::update_reclaimable_bytes() {
   const std::lock_guard lock(mutex_);
-  uint64_t size_bytes = 0;
+  uint64_t reclaimable_bytes = 0;
+  uint64_t unread_followed_bytes = 0;
   for (const auto& [id, file] : files_) {
-    if (file->is_reclaimable_ && !file->is_pinned) size_bytes += file->disk_bytes_;
+    if (file->is_pinned) continue;
+    if (file->is_reclaimable_) reclaimable_bytes += file->disk_bytes_;
+    if (file->is_followed_ && file->hit_counts_ == nullptr) unread_followed_bytes += file->disk_bytes_;
   }
-  reclaimable_bytes_ = size_bytes;
+  reclaimable_bytes_ = reclaimable_bytes;
+  unread_followed_bytes_ = unread_followed_bytes;
 }
 
 std::vector<FilePtr> DiskCache::list_least_recent_first() {
@@ -255,9 +263,9 @@ void DiskCache::shrink_to(uint64_t target_bytes, bool should_wait) {
   std::unique_lock lock(eviction_mutex_, std::try_to_lock);
   if (!lock && should_wait) lock.lock();
   if (!lock || disk_bytes_ <= target_bytes) return;
-  const auto evict_from = [&](CachedFile& file) {
+  const auto evict_from = [&](CachedFile& file, bool advances_clock = false) {
     const uint64_t previous_bytes = file.disk_bytes_;
-    file.is_reclaimable_ ? evict(file) : evict_cold_extents(file);
+    file.is_reclaimable_ ? evict(file) : evict_cold_extents(file, advances_clock);
     evictions.Increment(
         static_cast<double>(previous_bytes - std::min(previous_bytes, file.disk_bytes_.load())));
   };
@@ -266,11 +274,16 @@ void DiskCache::shrink_to(uint64_t target_bytes, bool should_wait) {
   for (const FilePtr& file : files) {
     if (file->is_reclaimable_ && disk_bytes_ > target_bytes) evict_from(*file);
   }
+  for (const FilePtr& file : files) {
+    if (!file->is_followed_ || disk_bytes_ <= target_bytes) continue;
+    evict_from(*file);
+    eviction_time_ = Clock::now();
+  }
   // The subtraction wraps around, so the file after the hand comes first.
   std::ranges::sort(files, {}, [&](const FilePtr& file) { return file->id - clock_hand_ - 1; });
   for (size_t step = 0; step < (kMaxHitCount + 2) * files.size() && disk_bytes_ > target_bytes; ++step) {
     CachedFile& file = *files[step % files.size()];
-    evict_from(file);
+    evict_from(file, /*advances_clock=*/true);
     clock_hand_ = file.id;
     eviction_time_ = Clock::now();
   }

@@ -20,6 +20,8 @@ using IndexPtr = std::shared_ptr<const LayerIndex>;
 
 enum class FileUse {
   kCurrent,
+  /// Current, but another node owns the shard, so the extents without a hit are evicted before an owner's.
+  kFollowed,
   /// A pending base run has the file's pages, so it is evicted when the cache needs room.
   kSuperseded,
   /// Only reads of old positions need the file, so it is evicted when they stop.
@@ -80,8 +82,10 @@ class CachedFile {
   absl::flat_hash_map<uint64_t, FileUse> uses_;
   std::atomic<bool> is_obsolete_ = false;
   std::atomic<bool> is_history_ = false;
-  /// No use is kCurrent.
+  /// No use is kCurrent or kFollowed.
   std::atomic<bool> is_reclaimable_ = false;
+  /// A use is kFollowed, and none is kCurrent.
+  std::atomic<bool> is_followed_ = false;
   DescriptorPtr descriptor_;
   IndexPtr index_;
   std::atomic<uint64_t> disk_bytes_ = 0;
@@ -102,7 +106,8 @@ struct DiskCacheLimits {
 };
 
 /// The layer files of all timelines on this node's disk, with their descriptors and indexes. Evicts the
-/// files that no current run needs, then extents by the CLOCK algorithm. Thread-safe.
+/// files that no current run needs, then the extents of followed files that have no hit, then extents by the
+/// CLOCK algorithm. Thread-safe.
 class DiskCache {
  public:
   DiskCache(std::filesystem::path directory, DiskCacheLimits limits)
@@ -128,8 +133,9 @@ class DiskCache {
   /// Removes the local copy unless it is pinned.
   void evict(CachedFile& file);
 
-  /// Returns whether `size_bytes` more fit without evicting a current file.
-  [[nodiscard]] bool has_room(uint64_t size_bytes) const;
+  /// Returns whether `size_bytes` more fit without evicting a current file, except, for an owner, followed
+  /// files that have had no hit.
+  [[nodiscard]] bool has_room(uint64_t size_bytes, bool is_owner = false) const;
   [[nodiscard]] bool has_evicted_recently() const;
   /// The file system's available space at the last sweep.
   [[nodiscard]] uint64_t get_available_bytes() const { return available_bytes_; }
@@ -147,8 +153,9 @@ class DiskCache {
   std::vector<FilePtr> list_least_recent_first();
   void update_reclaimable_bytes();
   void update_size(CachedFile& file, int descriptor);
-  /// Removes the extents without a hit, and decrements the others' counts.
-  void evict_cold_extents(CachedFile& file);
+  /// Removes the extents without a hit. With `advances_clock` it spares a new file, and decrements the other
+  /// extents' counts.
+  void evict_cold_extents(CachedFile& file, bool advances_clock);
   /// Without `should_wait`, returns at once if another thread is evicting.
   void shrink_to(uint64_t target_bytes, bool should_wait = true);
   void release_unreferenced_files();
@@ -159,6 +166,8 @@ class DiskCache {
   std::atomic<uint64_t> disk_bytes_ = 0;
   /// The size of the reclaimable files at the last sweep or eviction.
   std::atomic<uint64_t> reclaimable_bytes_ = 0;
+  /// Likewise of the followed files that have had no hit.
+  std::atomic<uint64_t> unread_followed_bytes_ = 0;
   /// The size limit, lowered while the file system is nearly full.
   std::atomic<uint64_t> capacity_bytes_ = limits_.disk_bytes;
   std::atomic<uint64_t> available_bytes_ = UINT64_MAX;

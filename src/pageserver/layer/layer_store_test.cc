@@ -195,6 +195,33 @@ TEST_F(LargeLayerTest, ReadsUseASummaryOfAnIndexThatExceedsItsCache) {
   EXPECT_TRUE(index && index->is_summary());
 }
 
+TEST(DiskCacheTest, OwnedFilesDisplaceTheUnreadRangesOfFollowedFiles) {
+  const TemporaryDirectory directory;
+  DiskCache cache(directory.get_path(), {.disk_bytes = 20 * kMiB});
+  std::vector<FilePtr> files;
+  const auto write_files = [&](size_t file_count, FileUse use) {
+    for (size_t index = 0; index < file_count; ++index) {
+      files.push_back(cache.get_file(files.size() + 1));
+      files.back()->set_use(1, use);
+      ASSERT_OK(cache.write(*files.back(), std::string(kMiB, 'x'), 0));
+    }
+    cache.sweep();
+  };
+  write_files(8, FileUse::kCurrent);
+  write_files(11, FileUse::kFollowed);
+  const FilePtr hot_file = files[8];
+  hot_file->record_hit(0, kPageSize);
+  EXPECT_FALSE(cache.has_room(kMiB));
+  EXPECT_TRUE(cache.has_room(kMiB, /*is_owner=*/true));
+
+  write_files(9, FileUse::kCurrent);
+
+  for (size_t index = 0; index < files.size(); ++index)
+    EXPECT_TRUE((index >= 8 && index < 19) || files[index]->get_contiguous_bytes() == kMiB) << index;
+  EXPECT_GE(hot_file->get_contiguous_bytes(), kPageSize);
+  EXPECT_LT(hot_file->get_disk_bytes(), kMiB);
+}
+
 TEST_F(LayerStoreTest, DownloadCompletesAFileWhoseBlocksAddUpToItsSize) {
   write_run(20);
   const auto get_size_bytes = [](const LayerPtr& layer) { return layer->info.size_bytes(); };

@@ -65,6 +65,10 @@ void LayerSet::set_replica_start_lsn(Lsn lsn) {
     record_file_uses();
 }
 
+void LayerSet::set_is_followed(bool is_followed) {
+  if (std::exchange(is_followed_, is_followed) != is_followed) record_file_uses();
+}
+
 void LayerSet::set_local_runs(const RunList& candidates, RunList previous_runs) {
   local_runs_.clear();
   for (RunPtr run : candidates) {
@@ -98,6 +102,7 @@ void LayerSet::record_file_uses() const {
   const RunList runs = get_file_runs();
   const size_t history_run_count = find_base_run(manifest_.runs(), replica_start_lsn_);
   const auto [pending_base, pending_end_key] = find_pending_base();
+  const FileUse current_use = is_followed_ ? FileUse::kFollowed : FileUse::kCurrent;
   // The newest run that lists a file decides its use.
   absl::flat_hash_set<uint64_t> visited_ids;
   for (size_t index = runs.size(); index-- > 0;) {
@@ -107,7 +112,7 @@ void LayerSet::record_file_uses() const {
       if (!visited_ids.insert(layer->info.id()).second) continue;
       FileUse use = is_input && layer->last_key < pending_end_key && is_relation_page_key(layer->last_key)
                         ? FileUse::kSuperseded
-                        : FileUse::kCurrent;
+                        : current_use;
       if (index < history_run_count) use = FileUse::kHistory;
       if (is_template_object(layer->info.object_key())) use = FileUse::kCurrent;
       layer->file->is_pinned = !layer->is_uploaded();

@@ -31,6 +31,8 @@ class LayerSet {
   void discard_local_runs();
   /// Keeps the files that a read at `lsn` needs from being evicted as unused history.
   void set_replica_start_lsn(Lsn lsn);
+  /// Makes a full cache prefer the files of the shards that this node owns.
+  void set_is_followed(bool is_followed);
   /// Lets the cache remove the files that no other shard uses.
   void release_files() const { release_files(get_file_runs(), {}); }
 
@@ -73,6 +75,7 @@ class LayerSet {
   ShardKey key_;
   proto::Manifest manifest_;
   Lsn replica_start_lsn_{UINT64_MAX};
+  bool is_followed_ = false;
   RunList remote_runs_;
   RunList pending_runs_;
   RunList local_runs_;

@@ -17,10 +17,12 @@ constexpr uint64_t kDefaultRetentionSeconds = uint64_t{7} * 24 * 3600;
 constexpr uint64_t kMaxRetentionSeconds = uint64_t{1000} * 365 * 24 * 3600;
 constexpr Duration kMinSkipInterval = 250ms;
 
-/// A replica can have to start during an object storage outage, from a checkpoint below the last base run.
-void retain_replica_start_files(Timeline& timeline) {
-  if (!timeline.is_running() || !timeline.ingester) return;
-  timeline.layers.set_replica_start_lsn(timeline.get_replica_start_lsn(/*is_suspended=*/true));
+void update_file_uses(Timeline& timeline) {
+  if (!timeline.is_running()) return;
+  timeline.layers.set_is_followed(timeline.get_cache_role() == Role::kFollower);
+  // A replica can have to start during an object storage outage, from a checkpoint below the last base run.
+  if (timeline.ingester)
+    timeline.layers.set_replica_start_lsn(timeline.get_replica_start_lsn(/*is_suspended=*/true));
 }
 
 }  // namespace
@@ -130,7 +132,7 @@ void Timeline::set_tenant(catalog::TenantPtr record) {
     freeze_memtable();
     released_lsn_ = get_local_lsn();
   }
-  retain_replica_start_files(*this);
+  update_file_uses(*this);
   compaction.is_cancelled = !is_running() || get_role() != Role::kOwner;
   changed.notify_all();
 }
@@ -152,14 +154,14 @@ void Timeline::stop(Phase final_phase, const Status& reason) {
 
 void Timeline::publish_layers() {
   if (!is_running()) return;
-  retain_replica_start_files(*this);
+  update_file_uses(*this);
   gate.publish_view(layers.make_view(), std::max(ingester ? ingested_lsn : Lsn(), layers.get_sealed_lsn()));
   changed.notify_all();
 }
 
 void Timeline::publish_ingested_lsn() {
   ingested_lsn = ingester->get_received_lsn();
-  retain_replica_start_files(*this);
+  update_file_uses(*this);
   gate.publish_lsn(std::max(ingested_lsn, layers.get_sealed_lsn()));
 }
 

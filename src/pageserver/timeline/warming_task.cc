@@ -91,7 +91,9 @@ Task<Status> download_runs(TimelinePtr timeline, RunList runs, TimePoint deadlin
     while (!layers.empty() && timeline->is_running() && Clock::now() < deadline) {
       const LayerPtr layer = std::move(layers.back());
       layers.pop_back();
-      if (layer->file->is_reclaimable() || !context.cache.has_room(layer->info.size_bytes())) continue;
+      if (layer->file->is_reclaimable() ||
+          !context.cache.has_room(layer->info.size_bytes(), /*is_owner=*/!is_follower))
+        continue;
       const uint64_t rate_bytes = is_keeping_up ? timeline->transfer_rate.get_limit_bytes(Clock::now()) : 0;
       CO_RETURN_IF_ERROR(co_await context.warming_pool.run(
           timeline->key.timeline, [&] { return download_layer(*layer, rate_bytes); }));
