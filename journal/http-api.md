@@ -16,3 +16,27 @@
 
 A tenant's log needs `url`, not `read`, because a failed statement is logged with its literals. A branch stays in its source's project, so its
 token could already read that data.
+
+## Latency
+
+Medians of five requests in milliseconds, from one run of `./baton bench fleet.api_latency` on three cores of a busy machine whose load
+fell during the run. Each cell has the API's first page, then the CLI with all pages. The cluster had no history, and few usage records.
+
+| Request | 10 tenants | 1,000 | 3,000 |
+| --- | --- | --- | --- |
+| List | 3, 45 | 33, 79 | 22, 155 |
+| Show | 5, 34 | 4, 27 | 3, 23 |
+| Usage | 17, 36 | 16, 41 | 15, 38 |
+| Audit log | 8, 43 | 138, 252 | 128, 596 |
+| Create | 62, 93 | 73, 96 | 29, 60 |
+| Branch | 78, 96 | 102, 119 | 51, 84 |
+
+The gaps appeared only with history: in [usage](usage.md), and in `audit --tenant`, which reads every object of its period. With a month's
+4,500 objects and 20 ms per request it took 94 s, so a year would exceed the client's timeout. Reading 16 at once takes 7.4 s (without that
+latency 1.7 s instead of 1.3 s), and a page now ends after 2,000 objects. Merging old objects would save more, but would delete parts of an
+audit log; it was not built.
+
+## Commands without the API
+
+A command with the cluster's directory must work without a controller, so it writes its audit entry to etcd itself, and only warns if that
+fails. Such entries record honest use: the cluster secret can also delete them.
