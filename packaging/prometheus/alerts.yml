@@ -1,4 +1,4 @@
-# Alert rules for a scrape job named "baton". docs/operations.md has the procedure for each.
+# Alert rules for a scrape job named "baton". docs/monitoring.md has the procedure for each.
 groups:
   - name: baton-tenants
     rules:

@@ -161,7 +161,7 @@ def test_alert_fires_only_on_its_failure(name, tmp_path):
 def test_every_alert_has_a_case_and_a_procedure():
     names = re.findall(r"alert: Baton(\w+)", ALERTS_PATH.read_text())
     assert sorted(names) == sorted(CASES)
-    manual = (REPOSITORY / "docs/operations.md").read_text()
+    manual = (REPOSITORY / "docs/monitoring.md").read_text()
     assert [name for name in names if f"`Baton{name}`" not in manual] == []
 
 

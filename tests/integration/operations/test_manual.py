@@ -12,7 +12,7 @@ from support.waiting import wait_until
 
 # The other examples need several machines, or are the launcher's commands that run this test.
 LOCAL_PAGES = ["README.md", "docs/operations.md", "docs/clients.md", "docs/compatibility.md", "docs/formats/wal.md"]
-LOCAL_PAGES += ["docs/configuration/controller.md"]
+LOCAL_PAGES += ["docs/disaster-recovery.md", "docs/monitoring.md", "docs/import.md"]
 
 
 def prepare_failure(cluster, heading):
@@ -33,13 +33,14 @@ def wait_until_healthy(cluster):
 
 @pytest.mark.parametrize("page", LOCAL_PAGES)
 def test_examples_run(new_cluster, tmp_path, page):
-    url = new_cluster.start("--keepers", 4 if "controller" in page else 3)
+    url = new_cluster.start()
     directory = shutil.copytree(REPOSITORY / "packaging/prometheus", tmp_path / "checkout")
     (directory / "baton").symlink_to(BATON)
     (directory / ".baton").symlink_to(new_cluster.directory)
     environment = {**CLIENT_ENVIRONMENT, "PATH": f"{directory}:{CLIENT_ENVIRONMENT['PATH']}"}
     environment.pop("BATON_DIR", None)
-    examples = list_examples(page)
+    # An online import needs a source with wal_level=logical, so test_tutorial.py runs it.
+    examples = [(heading, script) for heading, script in list_examples(page) if "--follow" not in script]
     assert examples
     for heading, script in examples:
         prepare_failure(new_cluster, heading)

@@ -73,7 +73,7 @@ def test_metrics_follow_the_load_and_include_all_that_alerts_and_the_manual_name
     exported_names |= {name.removesuffix("_bucket") for name in exported_names}
     # It exists only with a continuous backup, and test_backup.py reads it.
     exported_names.add("baton_controller_backup_lag_seconds")
-    for path in (PROMETHEUS_DIRECTORY / "alerts.yml", REPOSITORY / "docs/operations.md"):
+    for path in (PROMETHEUS_DIRECTORY / "alerts.yml", REPOSITORY / "docs/monitoring.md"):
         assert not set(re.findall(r"baton_[a-z]+_[a-z_]+", path.read_text())) - exported_names, path
 
 
