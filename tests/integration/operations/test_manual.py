@@ -12,7 +12,7 @@ from support.waiting import wait_until
 
 # The other examples need several machines, or are the launcher's commands that run this test.
 LOCAL_PAGES = ["README.md", "docs/operations.md", "docs/clients.md", "docs/compatibility.md", "docs/formats/wal.md"]
-LOCAL_PAGES += ["docs/disaster-recovery.md", "docs/monitoring.md", "docs/import.md"]
+LOCAL_PAGES += ["docs/disaster-recovery.md", "docs/monitoring.md", "docs/import.md", "docs/history.md"]
 
 
 def prepare_failure(cluster, heading):
