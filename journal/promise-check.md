@@ -31,6 +31,22 @@ list was made again from the README, `docs/` and the design, by a model that had
 No rule covers the security page, import, subscriptions, in-place restore, disaster recovery, unlogged tables, roles and random seeds of
 pooled sessions, or the bound on a keeper's disk. They have integration tests only.
 
+Before 0.2.0, another model listed the promises again from the brief and the manual. It wrote none of the product's code, but read it. It added:
+
+| Promise | Rule or fault |
+| --- | --- |
+| Transactions of several statements have PostgreSQL's isolation, also across swaps | `isolation.*`, which existed |
+| A keeper that reboots, also with an older disk or with the whole cluster, loses nothing | P1 under `reboot_*` and `restore_rebooted_*` |
+| One slow keeper or page server disk is reported, and stops and replaces no primary | P4 under `slow_*_disk` |
+| A tenant splits by itself without an error or a loss | All rules, with `max_shard_size` at 64 MB |
+| A new memory size or range is in effect when its command returns, and released buffers change no result | `resize.wrong_size`, P3 |
+| Idle sessions keep their state through a suspension | `session.*` |
+| An idempotency key has one operation, which survives its controller and reports its true effect | `api.*` |
+| A branch, and a tenant that a second site restores, is a prefix of the commits, complete up to the printed time | `branch.gap`, `backup.*` |
+
+`test_checker.py` plants a violation of each new rule in a synthetic history; no bug was planted in the product for them. Storage quotas, usage, the
+audit log, token scopes and `pg_cron` have integration tests only. [Attacks outside the checker](independent-testing.md) cover some of the gaps.
+
 ## Where the rules were looser than the documents
 
 | Before | Now |

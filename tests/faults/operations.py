@@ -14,6 +14,8 @@ from support.api import ApiClient
 from support.waiting import wait_until
 
 GROWING_TENANT = "small"
+# With a memory range, pages that were unused for a second lose their memory, also while statements wait for reads.
+EXPIRY_SETTINGS = ["baton.working_set_window=1s", "baton.working_set_wait_percent=1000000"]
 MAX_BACKUP_LAG_SECONDS = 60  # An older copy has too few of the recorded commits to test anything.
 
 
@@ -77,8 +79,7 @@ def resize_memory(injector):
     injector.expect_swap()
     former_size = TENANTS[name][2]
     injector.repairs.callback(resize, former_size, "--memory=0", f"shared_buffers={former_size}")
-    # With a range, pages that were unused for a second lose their memory.
-    resize("1GB", injector.random.choice(["--memory=2GB", "--memory=32MB..2GB"]), "baton.working_set_window=1s")
+    resize("1GB", injector.random.choice(["--memory=2GB", "--memory=32MB..2GB"]), *EXPIRY_SETTINGS)
 
 
 def grow_until_split(injector):
