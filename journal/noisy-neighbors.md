@@ -68,7 +68,7 @@ worst latencies of a saturated machine.
 backends 29%, proposers 25%, gateways 20%, the network's tunnel 12%. The gateways are new, and a single client gives them nothing to batch.
 The peer was not run. Sharing gateways and proposers between a machine's tenants is untried.
 
-cgroup v2 was checked by hand in User-mode Linux 6.1: the groups, their members, `cpu.weight` and `memory.max` were as expected.
+cgroup v2 was checked once in User-mode Linux 6.1: the groups, their members, `cpu.weight` and `memory.max` were as expected.
 No kill by `memory.max` was provoked, and the packaged unit was not run under systemd.
 
 ## Default size

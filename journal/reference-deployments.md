@@ -11,7 +11,7 @@ showed 1.7 times the peer, where a deployment had about 1.0.
 
 - A first run with 128 clients measured only the round trip: 11,600/s for 0.1.0 and 12,400 for the peer. Saturation needs 512 or more.
 - PgBouncer looked 19% faster than HAProxy in one run with less steal. In alternation they are equal.
-- The peer's two concurrent base backups once failed and ended a series, which was continued by hand in the same order. It now keeps 256 MB of WAL.
+- The peer's two concurrent base backups once failed and ended a series, which was continued in the same order. It now keeps 256 MB of WAL.
 - Zones have no added delay, so a round trip inside one costs as much as between two, and it drifts between 3 and 7 ms.
 
 ## Three zones

@@ -1,6 +1,6 @@
 # After an abandoned swap, one backend made other sessions' outcomes unknown
 
-**Found by** an independent tester (a model), in the area of clients. Its script was lost, so the case was derived from the code.
+**Found by** an independent tester (a model). Its script was lost, so the case was derived from the code.
 
 **Symptom.** A planned swap interrupted several transactions, and was abandoned because one backend did not end. The primary resumed, but every
 interrupted session on that backend's link got `08007` and a disconnect, although its own transaction was rolled back.

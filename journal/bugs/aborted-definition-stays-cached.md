@@ -1,6 +1,6 @@
 # A failed page read left an aborted definition in a pooled backend
 
-**Found by** independent testers (models), areas `pages` and `storeleads`.
+**Found by** independent testers (models).
 
 **Symptom.** After `VACUUM FULL pg_class` or `ATTACH PARTITION` had failed with `58030`, later connections failed for as long as they
 got the same backend.

@@ -1,6 +1,6 @@
 # A page server that had been absent discarded the only copy after a rollback of the bucket
 
-**Found by** an independent tester (a model; storage).
+**Found by** an independent tester (a model).
 
 **Symptom.** The bucket was replaced by an older copy, and the tenant was deleted or split while the page server with its later layers was frozen or stopped. That server removed them when it returned, and `undelete` or `tenant flush` failed from then on.
 

@@ -1,6 +1,6 @@
 # A crash lost acknowledged changes that need no transaction id
 
-**Found by** an independent tester (a model), in the area `connectors`.
+**Found by** an independent tester (a model).
 
 **Symptom.** After a crash within about 100 ms of the reply to `pg_replication_origin_advance`, the same session read the earlier position. `heap_force_kill` was lost likewise.
 

@@ -1,6 +1,6 @@
 # Two sessions held one exclusive advisory lock
 
-**Found by** an independent tester (a model), in the area `sessions`.
+**Found by** an independent tester (a model).
 
 **Symptom.** A session got a message from `log_lock_waits` while it waited in `pg_advisory_lock`. Afterwards another session's
 `pg_try_advisory_lock` succeeded, and the holder's `pg_advisory_unlock` returned false.

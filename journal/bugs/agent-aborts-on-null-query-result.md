@@ -1,6 +1,6 @@
 # One tenant's statement aborted every agent
 
-**Found by** an independent tester (a model), in the area `guards`.
+**Found by** an independent tester (a model).
 
 **Symptom.** A tenant's superuser replaced a built-in function, so that a query of the agent returned NULL. The agent
 aborted, the tenant moved to the next agent, which aborted too, and no tenant had a primary.

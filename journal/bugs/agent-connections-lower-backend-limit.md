@@ -1,6 +1,6 @@
 # The agent's connections lowered the backend limit
 
-**Found by** an independent tester (a model), in the area `clientleads`.
+**Found by** an independent tester (a model).
 
 **Symptom.** With `max_connections=12`, of which two are reserved, the ninth transaction of an ordinary role got `53300`.
 

@@ -1,6 +1,6 @@
 # An ordinary role became a superuser through the agent
 
-**Found by** an independent tester (a model), in the area `guards`.
+**Found by** an independent tester (a model).
 
 **Symptom.** After a superuser had dropped the database `postgres`, `app` created one with its own schema `baton_agent`. The
 agent called that schema's functions as a superuser.

@@ -1,6 +1,6 @@
 # `pg_amcheck --all` could not reach a tenant's other databases
 
-**Found by** an independent tester (a model), in the area `connectors`.
+**Found by** an independent tester (a model).
 
 **Symptom.** On a tenant's URL it failed with `tenant "postgres" does not exist`.
 

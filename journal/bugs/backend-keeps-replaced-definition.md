@@ -1,6 +1,6 @@
 # New connections used a replaced support function or cast
 
-**Found by** an independent tester (a model), in the area `session fixes`.
+**Found by** an independent tester (a model).
 
 **Symptom.** After a range type's `subtype_diff` was rewritten from SQL to PL/pgSQL, new connections got `42601`. After a
 foreign key's cast was replaced, they called the dropped function. A session could alternate between an old and a new `%TYPE`.

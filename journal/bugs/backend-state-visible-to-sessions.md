@@ -1,6 +1,6 @@
 # Cursor names, `pgrowlocks` and the temporary schema showed the pooled backend
 
-**Found by** an independent tester (a model), in the area `clientleads`. The fix of the temporary schema is from d5b524a.
+**Found by** an independent tester (a model). The fix of the temporary schema is from d5b524a.
 
 **Symptom.** A new connection's first unnamed cursor was not `<unnamed portal 1>`. `pgrowlocks` reported the operating system's
 process id. The name of an empty temporary schema changed between transactions.

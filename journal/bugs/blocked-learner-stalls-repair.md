@@ -1,6 +1,6 @@
 # A spare keeper with a blocked disk stalled a repair
 
-**Found by** an independent tester (a model), area `logleads`.
+**Found by** an independent tester (a model).
 
 **Symptom.** A dead keeper's replacement never finished, although another healthy spare existed.
 

@@ -1,6 +1,6 @@
 # A branch at a time failed below the cutoff of a second shard
 
-**Found by** an independent tester (a model), in the area `storeleads`.
+**Found by** an independent tester (a model).
 
 **Symptom.** During a long transaction, a sharded tenant with a short retention refused a branch at the current time.
 

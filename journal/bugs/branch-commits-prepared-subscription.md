@@ -1,6 +1,6 @@
 # A branch could commit a subscription that uses its source's slot
 
-**Found by** an independent tester (a model), in the area `connectors`, from the code.
+**Found by** an independent tester (a model), from the code.
 
 **Symptom.** A transaction with `CREATE SUBSCRIPTION ... (create_slot = false)` was prepared when a branch was made. `COMMIT PREPARED` in the branch gave it an enabled subscription with
 the source's slot name, which would consume the source's changes.

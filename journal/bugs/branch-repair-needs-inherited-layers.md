@@ -1,6 +1,6 @@
 # A branch that was newer than the bucket's copy needed its inherited layers on the disk
 
-**Found by** an independent tester (a model), area `storage`.
+**Found by** an independent tester (a model).
 
 **Symptom.** After a return to the copy, `tenant flush` of the branch failed for layers that the copy had, and advised dropping the branch's commits.
 

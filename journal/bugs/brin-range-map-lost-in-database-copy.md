@@ -1,6 +1,6 @@
 # A BRIN index of a copied database missed rows
 
-**Found by** an independent tester (a model), area `pages`.
+**Found by** an independent tester (a model).
 
 **Symptom.** After `CREATE DATABASE ... TEMPLATE` and a swap, the copy's BRIN indexes had no summaries. Once the table had grown, index scans
 missed rows.

@@ -1,6 +1,6 @@
 # One uninterruptible query made a planned swap empty the unlogged tables
 
-**Found by** an independent tester (a model), in the area `latest fixes and core`.
+**Found by** an independent tester (a model).
 
 **Symptom.** While one session compared two large arrays, `tenant swap` or `tenant set` exited with 0, and every unlogged table was empty.
 

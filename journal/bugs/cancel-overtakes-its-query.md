@@ -2,7 +2,7 @@
 
 ## Found by
 
-An independent tester (a model), area `pool and login fixes`.
+An independent tester (a model).
 
 ## Symptom
 

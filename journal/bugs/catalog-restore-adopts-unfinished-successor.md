@@ -1,6 +1,6 @@
 # `catalog restore` made a tenant of an unfinished restore
 
-**Found by** an independent tester (a model), in the area `restore`.
+**Found by** an independent tester (a model).
 
 **Symptom.** If etcd was lost during `tenant restore`, the restored catalog had a further tenant `restored-TIMELINE` with a copy of the
 data, which a purge of the original did not remove.

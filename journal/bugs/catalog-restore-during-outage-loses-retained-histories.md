@@ -1,6 +1,6 @@
 # A catalog restore during an outage lost the retained histories
 
-**Found by** an independent tester (a model), in the area `restore`.
+**Found by** an independent tester (a model).
 
 **Symptom.** `catalog restore` succeeded while object storage was down, and `undelete` then found no tenant.
 

@@ -1,6 +1,6 @@
 # `catalog restore` kept the node records of an older etcd
 
-**Found by** an independent tester (a model), in the area `deployment`.
+**Found by** an independent tester (a model).
 
 **Symptom.** It failed for a keeper that had been retired since, or registered it again, and gave a page server its former
 address.

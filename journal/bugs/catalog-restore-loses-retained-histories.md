@@ -1,6 +1,6 @@
 # The loss of etcd lost every retained history
 
-**Found by** an independent tester (a model), in the area `known`.
+**Found by** an independent tester (a model).
 
 **Symptom.** After `catalog restore`, `undelete` and `restore --undo` found nothing, and the objects stayed in the bucket.
 

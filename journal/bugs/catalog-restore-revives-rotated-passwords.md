@@ -1,6 +1,6 @@
 # `catalog restore` revived the rotated passwords of a deleted tenant
 
-**Found by** an independent tester (a model), in the area `restore`.
+**Found by** an independent tester (a model).
 
 **Symptom.** A tenant was rotated and deleted during an object storage outage. After the loss of etcd, `catalog restore` and
 `tenant undelete`, the old password worked.

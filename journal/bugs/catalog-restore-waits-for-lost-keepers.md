@@ -1,6 +1,6 @@
 # `catalog restore` waited for lost keepers once for each tenant
 
-**Found by** an independent tester (a model), in the area `deploy`.
+**Found by** an independent tester (a model).
 
 **Symptom.** With `--skip-unreachable` and keepers that time out, the command took about 4.5 s for each tenant.
 

@@ -1,6 +1,6 @@
 # A signal to the checkpointer stopped ingest for good
 
-**Found by** an independent tester (a model), area `storage`.
+**Found by** an independent tester (a model).
 
 **Symptom.** After one SIGUSR2 to a primary's checkpointer, the tenant never started again.
 

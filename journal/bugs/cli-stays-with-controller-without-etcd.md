@@ -1,6 +1,6 @@
 # The CLI kept a controller that could not reach etcd
 
-**Found by** an independent tester (a model), in the area `operator`.
+**Found by** an independent tester (a model).
 
 **Symptom.** While one machine was partitioned from the others but not from the operator, `tenant flush` failed until that machine's controller was killed.
 

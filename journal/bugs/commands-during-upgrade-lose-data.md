@@ -1,6 +1,6 @@
 # Commands during an upgrade lost data or kept passwords
 
-**Found by** an independent tester (a model), in the area `operator`.
+**Found by** an independent tester (a model).
 
 **Symptom.** With 0.1.0 keepers, a deleted tenant could not be undeleted. A 0.1.0 leader deleted the history that a restore had
 replaced. A 0.1.0 agent left the source's passwords in a branch.

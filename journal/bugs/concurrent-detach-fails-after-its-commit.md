@@ -2,7 +2,7 @@
 
 ## Found by
 
-An independent tester (a model), area `review-storage`. It was a lead from the code, and was reproduced later.
+An independent tester (a model). It was a lead from the code, and was reproduced later.
 
 ## Symptom
 

@@ -1,6 +1,6 @@
 # Concurrent splits exceeded their shard count
 
-**Found by** an independent tester (a model), in the area `storeleads`.
+**Found by** an independent tester (a model).
 
 **Symptom.** Two commands `tenant split --shards 4` left 8 shards.
 

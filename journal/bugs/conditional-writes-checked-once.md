@@ -1,6 +1,6 @@
 # Support for conditional writes was checked only once
 
-**Found by** an independent tester (a model), area `known`.
+**Found by** an independent tester (a model).
 
 **Symptom.** A gateway before object storage stopped forwarding `If-Match`. A former owner then replaced a newer manifest with one that
 listed deleted layers.

@@ -1,6 +1,6 @@
 # `configure` accepted invalid settings
 
-**Found by** an independent tester (a model), in the area `deployment`.
+**Found by** an independent tester (a model).
 
 **Symptom.** `log-level` gave a file that `serve` refused. An endpoint with a path, a URL as the bucket and `catalog_peers`
 without a port failed only when they were used.

@@ -1,6 +1,6 @@
 # `COPY` used a snapshot from before `baton.wait_for_lsn`
 
-**Found by** an independent tester (a model), in the area `session fixes`, by reading the code.
+**Found by** an independent tester (a model), by reading the code.
 
 **Symptom.** At `REPEATABLE READ`, a pipeline whose row limit suspended the wait could continue with `COPY table TO`, in the
 transaction whose snapshot preceded the wait.

@@ -2,7 +2,7 @@
 
 ## Found by
 
-An independent tester (a model), in the area `guards`.
+An independent tester (a model).
 
 ## Symptom
 
@@ -22,5 +22,5 @@ None.
 
 ## Test
 
-`UsesValidKeysWhileTheirRenewalRuns` in `src/object_store/s3_transport_test.cc`. The tester's script failed without the fix and
+`UsesValidKeysWhileTheirRenewalRuns` in `src/object_store/s3_transport_test.cc`. The reproduction script failed without the fix and
 passes with it.

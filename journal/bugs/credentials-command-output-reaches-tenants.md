@@ -2,7 +2,7 @@
 
 ## Found by
 
-An independent tester (a model), in the area `deployment`.
+An independent tester (a model).
 
 ## Symptom
 

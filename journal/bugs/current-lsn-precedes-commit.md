@@ -1,6 +1,6 @@
 # `pg_current_wal_lsn()` preceded an earlier commit
 
-**Found by** an independent tester (a model), in the area `connectors`.
+**Found by** an independent tester (a model).
 
 **Symptom.** The position that `pg_current_wal_lsn()` or `pg_current_wal_flush_lsn()` returned after a commit could lie before it, so a branch
 at that position, or a replica that had replayed it, lacked the row.

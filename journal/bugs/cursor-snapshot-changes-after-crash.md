@@ -2,7 +2,7 @@
 
 ## Found by
 
-An independent tester (a model), area `drivers and partitions`.
+An independent tester (a model).
 
 ## Symptom
 
@@ -19,7 +19,7 @@ A BindComplete rules out a repetition, unless the completion of a statement such
 
 ## Failed attempts
 
-An independent tester (a model), area `continuation fixes`, found two gaps in the first version. The completion of a Query behind
+An independent tester (a model) found two gaps in the first version. The completion of a Query behind
 the Bind counted as the portal's. And a flushed Bind ruled out a repetition although its Execute and Sync had been sent too.
 `recovery_test.cc` covers both.
 
@@ -32,5 +32,5 @@ A driver that waits between Bind and Execute gets `40001` if a crash falls there
 `test_bound_cursor_gets_no_second_snapshot` in `tests/integration/proxy/test_interrupted_sessions.py`, which failed without the
 fix.
 
-An independent tester (a model), in the area `follow-up fixes`, found that an empty query behind the Bind still hid the portal.
+An independent tester (a model) found that an empty query behind the Bind still hid the portal.
 `RecoveryTest.EmptyQueryDoesNotCloseABoundPortal` covers that.

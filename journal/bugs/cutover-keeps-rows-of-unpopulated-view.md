@@ -1,6 +1,6 @@
 # A cutover kept the rows of a materialized view that the source had emptied
 
-**Found by** an independent tester (a model), in the area `import and replication`.
+**Found by** an independent tester (a model).
 
 **Symptom.** After `REFRESH ... WITH NO DATA` in the source, the tenant's view kept the rows from the import. If a populated view read it, `cutover --check`
 succeeded, and the cutover refused only after it had ended the source's sessions.

@@ -2,7 +2,7 @@
 
 ## Found by
 
-An independent tester (a model), in the area "upgrade and cutover fixes".
+An independent tester (a model).
 
 ## Symptom
 
@@ -24,4 +24,4 @@ The comparison in the write pause has one more row per column. Not measured.
 ## Test
 
 `test_cutover_compares_definitions_across_versions` in `tests/integration/tenants/test_import_results.py` has these changes. The
-tester's script failed without the fix.
+reproduction script failed without the fix.

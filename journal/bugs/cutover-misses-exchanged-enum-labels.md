@@ -1,6 +1,6 @@
 # A cutover missed exchanged enum labels
 
-**Found by** an independent tester (a model), in the area `replication and import fixes`.
+**Found by** an independent tester (a model).
 
 **Symptom.** During an online import, three `RENAME VALUE` statements exchanged two labels in the source. The cutover succeeded, and the
 tenant's earlier rows had the other label.

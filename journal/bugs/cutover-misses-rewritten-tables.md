@@ -1,6 +1,6 @@
 # A cutover missed rows that a schema change had written
 
-**Found by** an independent tester (a model), in the area `backup, restore and upgrade`.
+**Found by** an independent tester (a model).
 
 **Symptom.** After `SET UNLOGGED; INSERT; SET LOGGED`, `ALTER COLUMN ... TYPE` to the same type with `USING`, or dropping and adding a column in the source,
 the cutover printed "has all data" although the tenant had other rows.

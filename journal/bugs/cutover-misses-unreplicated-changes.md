@@ -2,7 +2,7 @@
 
 ## Found by
 
-An independent tester (a model), in the area `admitted`, from the manual's own list of limits.
+An independent tester (a model), from the manual's own list of limits.
 
 ## Symptom
 

@@ -1,6 +1,6 @@
 # A cutover missed values that had changed without a table rewrite
 
-**Found by** an independent tester (a model), in the area `import and replication`.
+**Found by** an independent tester (a model).
 
 **Symptom.** During an online import, the source and later the tenant renamed enum labels, changed `timestamp` to `timestamptz` or replaced the function of a
 generated column. The cutover printed "has all data" although the rows differed. A replaced attribute of a composite type and a reverted exchange of column names did the same.

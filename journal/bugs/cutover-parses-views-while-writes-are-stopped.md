@@ -1,6 +1,6 @@
 # A cutover parsed every view again while writes were stopped
 
-**Found by** an independent tester (a model), in the area `upgrade and cutover fixes`.
+**Found by** an independent tester (a model).
 
 **Symptom.** With 1,500 tables and 1,500 views from PostgreSQL 15, writes stopped for 7.7 s instead of the earlier 1.7 s.
 

@@ -2,7 +2,7 @@
 
 ## Found by
 
-Two independent testers (models), in the areas `replication` and `clientleads`.
+Two independent testers (models).
 
 ## Symptom
 

@@ -2,7 +2,7 @@
 
 ## Found by
 
-An independent tester (a model), in the area "upgrade and cutover fixes".
+An independent tester (a model).
 
 ## Symptom
 
@@ -17,7 +17,7 @@ that function caught.
 ## Fix
 
 Views that call a function whose body is a string are refreshed last, and then again until a pass changes none of their digests.
-At first the passes also ended if two of them changed the same views. An independent tester (a model), in the area `follow-up fixes`, showed
+At first the passes also ended if two of them changed the same views. An independent tester (a model) showed
 that this leaves fallback values in views with volatile columns. Such a view now causes one pass for each view that calls a function with a string body.
 
 `pg_restore` can store such a fallback too, so an import runs the same passes after its copy (`src/importer/views.cc`).

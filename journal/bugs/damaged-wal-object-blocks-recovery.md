@@ -1,6 +1,6 @@
 # A damaged WAL object made every forced recovery fail
 
-**Found by** an independent tester (a model; deployment and operations), as a lead from the code.
+**Found by** an independent tester (a model), as a lead from the code.
 
 **Symptom.** After the loss of a tenant's keepers and page servers, `tenant recover` promised all WAL up to the last object, and then failed with `does not match its CRC-32C`.
 

@@ -2,7 +2,7 @@
 
 ## Found by
 
-An independent tester (a model), area `continuation fixes`, from the code. It was reproduced later with packet filters.
+An independent tester (a model), from the code. It was reproduced later with packet filters.
 
 ## Symptom
 

@@ -1,6 +1,6 @@
 # A deletion succeeded and left a restored tenant
 
-**Found by** an independent tester (a model), in the area `storeleads`.
+**Found by** an independent tester (a model).
 
 **Symptom.** `tenant delete --purge` exited with 0 during a restore. The tenant kept serving, and only its replaced history was
 purged.

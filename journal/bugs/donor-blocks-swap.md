@@ -1,6 +1,6 @@
 # A frozen or isolated donor blocked a swap for two minutes
 
-**Found by** independent testers (models), areas `keepers` and `logleads`.
+**Found by** independent testers (models).
 
 **Symptom.** The primary's last append had reached only one keeper, which then froze or could not reach its peers. No primary started for 120 s, although
 the other two keepers had every acknowledged commit.

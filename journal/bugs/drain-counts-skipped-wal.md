@@ -1,6 +1,6 @@
 # A keeper change counted skipped WAL as a copy
 
-**Found by** an independent tester (a model), area `logleads`.
+**Found by** an independent tester (a model).
 
 **Symptom.** During an object storage outage a drain finished while only one of the new keepers had the last acknowledged commits.
 The loss of that keeper's disk then lost them.

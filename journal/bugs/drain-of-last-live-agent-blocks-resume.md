@@ -1,6 +1,6 @@
 # A drain left no agent for a tenant
 
-**Found by** an independent tester (a model), in the area `operator`.
+**Found by** an independent tester (a model).
 
 **Symptom.** After `node drain` of the only live agent, a suspended tenant refused every connection.
 

@@ -1,6 +1,6 @@
 # `exit_on_error` passed to other sessions
 
-**Found by** an independent tester (a model), in the area `sessions`.
+**Found by** an independent tester (a model).
 
 **Symptom.** After one session's `SET exit_on_error = on`, another session's error disconnected it, and the first session had
 lost the setting.

@@ -1,7 +1,6 @@
 # A backend that could not start was reported as `53300`
 
-**Found by** a developer's review of the 30-minute check, and independent testers (models) in the areas `history` and
-`clientleads`.
+**Found by** a model's code review of the 30-minute check, and independent testers (models).
 
 **Symptom.** A session on a replica without page servers, or one whose role had been dropped, waited for the wait limit and
 then got "too many clients".

@@ -1,6 +1,6 @@
 # A failed recompilation of a function crashed the primary
 
-**Found by** an independent tester (a model), in the area `session fixes`. It was caused by [the fix of shared
+**Found by** an independent tester (a model). It was caused by [the fix of shared
 functions](function-uses-other-sessions-types.md), and is in no release.
 
 **Symptom.** A range type's `subtype_diff` in PL/pgSQL failed to compile for a second session. That session's next call ended

@@ -1,6 +1,6 @@
 # A failed start after a clean stop emptied unlogged tables
 
-**Found by** an independent tester (a model), area `storage`.
+**Found by** an independent tester (a model).
 
 **Symptom.** `tenant set` with a value that prevents the start failed and restored the previous settings, but every unlogged table was empty.
 

@@ -1,6 +1,6 @@
 # A flush succeeded although the bucket lacked layers that its manifest listed
 
-**Found by** an independent tester (a model), area `storage`.
+**Found by** an independent tester (a model).
 
 **Symptom.** The bucket was replaced by a copy that had been taken while the tenant ran. `tenant flush` succeeded, and the rows were lost with the page servers' caches.
 

@@ -1,6 +1,6 @@
 # Before its cutover, an imported tenant answered `aborted` for a committed token
 
-**Found by** an independent tester (a model), area `sessions`.
+**Found by** an independent tester (a model).
 
 **Symptom.** During `tenant import --follow`, the tenant showed the row of a tagged transaction, but `baton.get_outcome` answered `aborted`.
 

@@ -1,6 +1,6 @@
 # A forced recovery left two writers
 
-**Found by** an independent tester (a model), in the area `known`.
+**Found by** an independent tester (a model).
 
 **Symptom.** A partition had two keepers, an agent and a proxy on the side without etcd. After `tenant recover`, both sides
 acknowledged commits, and those of the old timeline were discarded.

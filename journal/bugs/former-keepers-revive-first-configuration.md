@@ -1,6 +1,6 @@
 # Former keepers with empty disks formed a second quorum
 
-**Found by** an independent tester (a model; deployment and operations), as a lead from the code.
+**Found by** an independent tester (a model), as a lead from the code.
 
 **Symptom.** A keeper was shut down in generation 1 of a log. The log moved to other keepers, and the two other former members got empty
 disks. When the first keeper returned without etcd, both created the log again, empty and active. On a running cluster, an agent that had returned with it

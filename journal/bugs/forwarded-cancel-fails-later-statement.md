@@ -2,7 +2,7 @@
 
 ## Found by
 
-An independent tester (a model), area `drivers and partitions`.
+An independent tester (a model).
 
 ## Symptom
 

@@ -1,6 +1,6 @@
 # A full agent disk crashed a backend
 
-**Found by** an independent tester (a model), area `known`.
+**Found by** an independent tester (a model).
 
 **Symptom.** After one session had ended for lack of disk space, another backend died of SIGSEGV, which ended the term.
 

@@ -1,6 +1,6 @@
 # A full journal stayed full after the outage
 
-**Found by** independent testers (models), areas `keepers` and `logleads`.
+**Found by** independent testers (models).
 
 **Symptom.** After object storage had returned, a keeper uploaded its WAL but released no segment, also after a restart.
 

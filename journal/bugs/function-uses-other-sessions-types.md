@@ -1,6 +1,6 @@
 # A PL/pgSQL function kept another session's types, casts and string syntax
 
-**Found by** two independent testers (models), in the areas `sessions` and `review`.
+**Found by** two independent testers (models).
 
 **Symptom.** With one schema per customer, a function with a `%TYPE` variable stored 12.000 for 12.345. After a migration, new
 connections still used the old column type, enum value or cast. A client with `standard_conforming_strings=off` changed the meaning

@@ -2,7 +2,7 @@
 
 ## Found by
 
-An independent tester (a model), area `recovery and cancel fixes`.
+An independent tester (a model).
 
 ## Symptom
 

@@ -2,7 +2,7 @@
 
 ## Found by
 
-Two independent testers (models), areas `clientleads` and `proxies`.
+Two independent testers (models).
 
 ## Symptom
 

@@ -1,6 +1,6 @@
 # Idle sessions were invisible after a swap
 
-**Found by** independent testers (models), in the areas `sessions` and `guards`.
+**Found by** independent testers (models).
 
 **Symptom.** Right after a swap, `pg_stat_activity` listed 0 to 300 of 2,500 idle sessions. They escaped
 `pg_terminate_backend`, did not prevent a rename of their database, and did not count toward `CONNECTION LIMIT`.

@@ -2,7 +2,7 @@
 
 ## Found by
 
-An independent tester (a model), in the area "backup, restore and upgrade".
+An independent tester (a model).
 
 ## Symptom
 

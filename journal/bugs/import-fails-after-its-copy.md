@@ -1,8 +1,8 @@
 # Four kinds of source failed an import after its dump
 
-**Found by** an independent tester (a model), in the area `backup, restore and upgrade`.
+**Found by** an independent tester (a model).
 
-Testers of the areas `upgrade and cutover fixes` and `latest fixes and core` found the second and the fourth.
+Further testers (models) found the second and the fourth.
 
 | Symptom | Cause | Fix |
 | --- | --- | --- |

@@ -1,6 +1,6 @@
 # A materialized view of an unpopulated one failed an import after its copy
 
-**Found by** an independent tester (a model), in the area `replication and import fixes`.
+**Found by** an independent tester (a model).
 
 **Symptom.** A populated materialized view read one that had since been emptied with `REFRESH ... WITH NO DATA`. The import failed after
 it had copied everything. Before the import [refreshed the views itself](materialized-view-is-refreshed-before-its-inputs.md), it succeeded and left that view without its rows.

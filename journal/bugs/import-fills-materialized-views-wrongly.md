@@ -27,7 +27,7 @@ None.
 ## Test
 
 `test_materialized_views_have_the_rows_of_the_source` in `tests/integration/tenants/test_import_results.py` covers all three.
-Without the fix it stopped at the missing grant; the tester's scripts showed the other two.
+Without the fix it stopped at the missing grant; the reproduction scripts showed the other two.
 
 ## What remains
 

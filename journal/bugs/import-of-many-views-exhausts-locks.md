@@ -1,6 +1,6 @@
 # An import's refreshes exhausted the lock table
 
-**Found by** an independent tester (a model), in the area `follow-up fixes`.
+**Found by** an independent tester (a model).
 
 **Symptom.** An import failed after its copy with "out of shared memory" if the materialized views that call a function with a string body together needed
 over 40,000 locks. A cutover had the same limit for all views. Nothing was lost.

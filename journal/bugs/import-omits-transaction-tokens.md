@@ -1,6 +1,6 @@
 # An import from a tenant omitted its transaction tokens
 
-**Found by** an independent tester (a model), in the area `import and replication`.
+**Found by** an independent tester (a model).
 
 **Symptom.** The new tenant had the rows of tagged transactions but not their tokens, so `get_outcome` would answer `aborted` and a retry would commit twice.
 

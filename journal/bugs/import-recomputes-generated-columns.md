@@ -1,6 +1,6 @@
 # An import gave generated columns other values
 
-**Found by** an independent tester (a model), in the area `backup, restore and upgrade`.
+**Found by** an independent tester (a model).
 
 **Symptom.** A generated column whose function is declared `IMMUTABLE` but uses the time zone had other values than in the source. So had one whose function
 was replaced after its rows were stored. A function that reads a custom parameter of the database failed the import.

@@ -1,6 +1,6 @@
 # An index build failed shortly after a swap with a silent replica
 
-**Found by** an independent tester (a model), in the area `latest fixes and core`.
+**Found by** an independent tester (a model).
 
 **Symptom.** For up to 5 s after a start, `CREATE INDEX` or `VACUUM FULL` on a table with TOAST values failed with "missing chunk number 0". No data was damaged.
 

@@ -1,6 +1,6 @@
 # Ingest waited 20 s for a frozen keeper after an outage
 
-**Found by** an independent tester (a model), area `storeleads`.
+**Found by** an independent tester (a model).
 
 **Symptom.** When only two keepers returned from an outage, some tenants wrote again only after 18 s.
 

@@ -1,6 +1,6 @@
 # Ingest waited for object storage after the keepers had returned
 
-**Found by** independent testers (models), areas `history` and `known`.
+**Found by** independent testers (models).
 
 **Symptom.** When all keepers restarted while object storage hung, the first writes took 17 to 28 s.
 

@@ -1,6 +1,6 @@
 # Unlogged indexes were unusable after a swap
 
-**Found by** an independent tester (a model), area `pages`.
+**Found by** an independent tester (a model).
 
 **Symptom.** After a crash, a table with an unlogged Bloom index refused all inserts. After a failed `CREATE INDEX CONCURRENTLY` on an unlogged table and a swap,
 `CREATE DATABASE` could not copy that database.

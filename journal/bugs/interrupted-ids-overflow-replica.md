@@ -1,6 +1,6 @@
 # Crashes behind a prepared transaction ended the replicas
 
-**Found by** an independent tester (a model), in the area `latest fixes and core`.
+**Found by** an independent tester (a model).
 
 **Symptom.** While an old prepared transaction existed, a few crashes of a primary with many savepoints made its replica exit with
 "too many KnownAssignedXids".

@@ -2,7 +2,7 @@
 
 ## Found by
 
-An independent tester (a model), in the area `clientleads`.
+An independent tester (a model).
 
 ## Symptom
 

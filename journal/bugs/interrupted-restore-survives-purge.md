@@ -1,6 +1,6 @@
 # An interrupted restore leaked its timeline
 
-**Found by** an independent tester (a model), in the area `operator`.
+**Found by** an independent tester (a model).
 
 **Symptom.** After a controller was killed during `tenant restore`, objects of the tenant remained after `delete --purge`.
 

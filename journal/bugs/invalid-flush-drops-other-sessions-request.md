@@ -1,6 +1,6 @@
 # An invalid Flush made a backend skip another session's request
 
-**Found by** an independent tester (a model), in the area `proxies`.
+**Found by** an independent tester (a model).
 
 **Symptom.** An idle session sent a Flush with a body. The next session on that backend got only ReadyForQuery for its
 `INSERT`, which was not executed.

@@ -1,6 +1,6 @@
 # The journal grew into disk_headroom
 
-**Found by** an independent tester (a model), area `keepers`.
+**Found by** an independent tester (a model).
 
 **Symptom.** With no free space beyond the headroom, each writing tenant added 200 MB to the journal.
 

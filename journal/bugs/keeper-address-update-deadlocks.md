@@ -1,6 +1,6 @@
 # Two keeper address updates blocked each other
 
-**Found by** an independent tester (a model), area `keepers`.
+**Found by** an independent tester (a model).
 
 **Symptom.** With one keeper down, the other two restarted at new addresses a few seconds apart. The tenant had no quorum from then on.
 

@@ -1,6 +1,6 @@
 # A keeper answered for the one whose address it had taken over
 
-**Found by** an independent tester (a model), area `deployment`.
+**Found by** an independent tester (a model).
 
 **Symptom.** A lagging keeper restarted at the address of a keeper that was down. An empty keeper then recovered from it alone, and the two served 1 of 31
 acknowledged rows. When two keepers exchanged their addresses, the tenant had no quorum although every node was up.

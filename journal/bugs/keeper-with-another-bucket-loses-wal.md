@@ -1,6 +1,6 @@
 # One keeper with another bucket made all keepers discard WAL
 
-**Found by** an independent tester (a model), in the area `backup, restore and upgrade`.
+**Found by** an independent tester (a model).
 
 **Symptom.** One keeper's settings named another existing bucket. Every node was up, but `tenant undelete` failed with "object storage has no WAL".
 

@@ -1,6 +1,6 @@
 # A keeper without etcd did not join a log whose creation it had missed
 
-**Found by** an independent tester (a model; storage).
+**Found by** an independent tester (a model).
 
 **Symptom.** A keeper was frozen while a tenant was created, and could not reach etcd afterwards. When another keeper failed, the tenant refused writes although a majority was reachable.
 

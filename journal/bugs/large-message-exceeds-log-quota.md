@@ -2,7 +2,7 @@
 
 ## Found by
 
-An independent tester (a model), area `keeper fixes`.
+An independent tester (a model).
 
 ## Symptom
 

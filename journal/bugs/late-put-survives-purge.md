@@ -1,6 +1,6 @@
 # A late upload survived a purge
 
-**Found by** an independent tester (a model), in the area `known`.
+**Found by** an independent tester (a model).
 
 **Symptom.** Layers and WAL objects whose PUT took effect after `tenant delete --purge` stayed in the bucket.
 

@@ -1,6 +1,6 @@
 # A listener in an isolated zone stayed connected
 
-**Found by** an independent tester (a model), in the area of clients.
+**Found by** an independent tester (a model).
 
 **Symptom.** A proxy was partitioned together with the old primary. Its idle listeners got neither the successor's notifications nor an error, and an idle
 session still held an advisory lock that the successor had granted again.

@@ -1,6 +1,6 @@
 # `'now'` still changed in four kinds of statements
 
-**Found by** independent testers (models), and by a developer's review of [the literal records](literals-change-on-another-backend.md).
+**Found by** independent testers (models), and by a model's code review of [the literal records](literals-change-on-another-backend.md).
 
 **Symptom.** `'now'` got a new value where a dedicated backend keeps its plan.
 

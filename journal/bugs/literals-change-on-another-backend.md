@@ -1,7 +1,7 @@
 # Literals such as `'now'` changed their value on another backend
 
-**Found by** a developer's review. Independent testers (models) found the fault of the first attempt, in the area `reply fixes`, and
-the gaps of the second, in the areas `pool and login fixes` and `follow-up fixes`.
+**Found by** a model's code review. Independent testers (models) found the fault of the first attempt, and
+the gaps of the second.
 
 **Symptom.** In a prepared statement or a function, `'now'` got a new value on each backend, and `'01/02/2003'` a new
 meaning after `SET DateStyle`. A dedicated backend keeps both until its plan is invalidated.

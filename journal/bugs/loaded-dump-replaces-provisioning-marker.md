@@ -1,6 +1,6 @@
 # A loaded dump or an ordinary role replaced the provisioning marker
 
-**Found by** independent testers (models), in the areas `clientleads` and `guards`.
+**Found by** independent testers (models).
 
 **Symptom.** After another tenant's `pg_dumpall` had been loaded, a branch or a restore served that tenant's database, and
 subscriptions stopped at the next swap. A role with `CREATEROLE` could make a password rotation succeed without an effect.

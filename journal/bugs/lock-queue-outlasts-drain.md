@@ -23,7 +23,7 @@ long transactions would look like a queue.
 
 ## Failed attempts
 
-The first version restarted the time at every lock wait. An independent tester (a model) of the area session fixes showed that parallel bulk loads, which
+The first version restarted the time at every lock wait. An independent tester (a model) showed that parallel bulk loads, which
 often wait to extend their table, then never counted as long: other sessions were held for 7.7 s. Only the first observed wait now restarts the time.
 
 ## Cost

@@ -1,6 +1,6 @@
 # A later request's ParameterStatus preceded earlier rows
 
-**Found by** an independent tester (a model), in the area of clients.
+**Found by** an independent tester (a model).
 
 **Symptom.** A crash lost the replies to three committed requests, of which the last set `client_encoding`. The client got the new value before the second
 request's row, and decoded that row wrongly.

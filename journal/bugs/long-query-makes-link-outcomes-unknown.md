@@ -2,7 +2,7 @@
 
 ## Found by
 
-Two independent testers (models), areas `commits` and `clientleads`.
+Two independent testers (models).
 
 ## Symptom
 

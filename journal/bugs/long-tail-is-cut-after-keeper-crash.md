@@ -1,6 +1,6 @@
 # The end of a history could be cut after a crash of the keepers
 
-**Found by** an independent tester (a model), in the area `restore`, from the code. Its 48 attempts on a cluster stayed below the limit.
+**Found by** an independent tester (a model), from the code. Its 48 attempts on a cluster stayed below the limit.
 
 **Symptom.** Above about 30 MB/s of WAL with a full window of uncommitted WAL, or 100 MB/s without one, a recovery, or a deletion or restore
 before the next election, could omit acknowledged commits.

@@ -1,6 +1,6 @@
 # The failed `COMMIT` of a lost transaction ended a chain or the session
 
-**Found by** an independent tester (a model), in the area of clients. Its script was lost, so the cases were derived from the code.
+**Found by** an independent tester (a model). Its script was lost, so the cases were derived from the code.
 
 **Symptom.** After a crash, `COMMIT AND CHAIN` of a `READ ONLY` transaction got `40001`, and a following `INSERT` committed in autocommit mode.
 If the client had already had `40001`, that statement, or a `COMMIT` with further statements in its request, ended the session with `57P01`.

@@ -1,6 +1,6 @@
 # Some complete commits get `08007` after a crash (partly open)
 
-**Found by** an independent tester (a model), in the area of clients.
+**Found by** an independent tester (a model).
 
 **Symptom.** A crash loses the reply to a commit, and the client gets `08007` instead of its result. That error is true, but needless.
 

@@ -1,6 +1,6 @@
 # A lost etcd reply applied a change twice
 
-**Found by** an independent tester (a model), in the area `clientleads`.
+**Found by** an independent tester (a model).
 
 **Symptom.** `tenant set --retention 1h` took effect again after a later `--retention 30d` had succeeded.
 

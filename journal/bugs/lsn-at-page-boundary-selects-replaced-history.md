@@ -1,6 +1,6 @@
 # An LSN at a page boundary selected a replaced history
 
-**Found by** an independent tester (a model), in the area `restore`.
+**Found by** an independent tester (a model).
 
 **Symptom.** `tenant branch --at` with the current `pg_current_wal_insert_lsn()` returned the history that an earlier restore had
 replaced.

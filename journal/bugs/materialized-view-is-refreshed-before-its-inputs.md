@@ -1,6 +1,6 @@
 # A materialized view was refreshed before a sequence or view that it reads
 
-**Found by** an independent tester (a model), in the area `latest fixes and core`, from the code.
+**Found by** an independent tester (a model), from the code.
 
 **Symptom.** After a cutover, a materialized view that reads a sequence had the value of the initial copy. An import failed with "has not been populated" if a view reads another one
 through a function with a string body, such as that of an operator or aggregate.

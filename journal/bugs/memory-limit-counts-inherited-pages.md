@@ -2,7 +2,7 @@
 
 ## Found by
 
-A developer's review. The fix comes from the unreleased commit d5b524a.
+A model's code review. The fix comes from the unreleased commit d5b524a.
 
 ## Symptom
 

@@ -2,7 +2,7 @@
 
 ## Found by
 
-An independent tester (a model), in the area `deployment`.
+An independent tester (a model).
 
 ## Symptom
 
@@ -22,5 +22,5 @@ None.
 
 ## Test
 
-`VerifiesOnlyChecksumsOfTheWholeObject` in `src/object_store/s3_transport_test.cc`. The tester's script failed without the fix and
+`VerifiesOnlyChecksumsOfTheWholeObject` in `src/object_store/s3_transport_test.cc`. The reproduction script failed without the fix and
 passes with it.

@@ -2,7 +2,7 @@
 
 ## Found by
 
-An independent tester (a model), in the area "log and name fixes".
+An independent tester (a model).
 
 ## Symptom
 

@@ -1,6 +1,6 @@
 # New connections found no operator for an altered type
 
-**Found by** an independent tester (a model), in the area `session fixes`.
+**Found by** an independent tester (a model).
 
 **Symptom.** After a column had changed from `json` to `jsonb`, equality on an array of the table's row type still failed
 with `42883` on new connections.

@@ -1,6 +1,6 @@
 # New logins took the slots of idle sessions after a swap
 
-**Found by** an independent tester (a model), in the area `clientleads`.
+**Found by** an independent tester (a model).
 
 **Symptom.** With 590 of 600 sessions idle and 60 clients connecting during a crash, up to 31 idle sessions were disconnected with
 `53300`.

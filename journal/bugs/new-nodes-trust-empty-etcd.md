@@ -1,6 +1,6 @@
 # Nodes with empty disks took an empty etcd for the catalog
 
-**Found by** an independent tester (a model), in the area `deployment`.
+**Found by** an independent tester (a model).
 
 **Symptom.** A new proxy told clients that their tenant does not exist. Through a new controller, `node drain` and `tenant delete
 --if-exists` exited with 0 and did nothing. A proxy that then adopted its peers' copy while it watched the empty etcd ignored later changes.

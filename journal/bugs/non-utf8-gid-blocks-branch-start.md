@@ -1,6 +1,6 @@
 # A prepared transaction's LATIN1 identifier kept a branch from starting
 
-**Found by** an independent tester (a model), in the area `clientleads`.
+**Found by** an independent tester (a model).
 
 **Symptom.** The branch failed in term after term with "syntax error at end of input".
 

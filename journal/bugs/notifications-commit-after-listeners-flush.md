@@ -2,7 +2,7 @@
 
 ## Found by
 
-Independent testers (models) of the areas commits and sessions.
+Independent testers (models).
 
 ## Symptom
 

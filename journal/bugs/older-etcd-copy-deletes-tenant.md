@@ -1,6 +1,6 @@
 # An older copy of etcd made a controller delete a live tenant
 
-**Found by** an independent tester (a model), in the area `deployment`.
+**Found by** an independent tester (a model).
 
 **Symptom.** etcd was restored from a copy that was taken during a tenant's creation. A controller with an empty disk, or from the
 same snapshot, deleted that tenant's logs and objects for good.

@@ -1,6 +1,6 @@
 # An older copy of etcd replaced a newer backup of the catalog
 
-**Found by** an independent tester (a model), in the area `deploy`.
+**Found by** an independent tester (a model).
 
 **Symptom.** After the loss of every machine, an etcd snapshot was accepted although the bucket had a newer catalog. `catalog restore` was
 refused, and a later change of a tenant overwrote the only record of a newer one.

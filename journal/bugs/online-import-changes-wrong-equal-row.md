@@ -25,4 +25,4 @@ A second scan if a table has only merely equal rows. Not measured.
 ## Test
 
 `test_online_import_changes_the_identical_row_among_equal_ones` in `tests/integration/tenants/test_import_results.py` covers five
-types, with and without an index. Without the fix it stopped at the refusal of `citext`; the tester's script showed the wrong row.
+types, with and without an index. Without the fix it stopped at the refusal of `citext`; the reproduction script showed the wrong row.

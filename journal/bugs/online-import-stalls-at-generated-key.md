@@ -2,7 +2,7 @@
 
 ## Found by
 
-An independent tester (a model), in the area "backup, restore and upgrade".
+An independent tester (a model).
 
 ## Symptom
 
@@ -23,4 +23,4 @@ Such a table needs another replica identity index, or an offline import.
 ## Test
 
 `test_online_import_names_what_it_could_not_follow` in `tests/integration/tenants/test_import_results.py` has the case. The
-tester's script showed it without the fix.
+reproduction script showed it without the fix.

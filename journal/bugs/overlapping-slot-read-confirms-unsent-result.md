@@ -1,6 +1,6 @@
 # A second read of a slot confirmed a result that the proxy had not sent
 
-**Found by** an independent tester (a model), in the area `import and replication`, from the code.
+**Found by** an independent tester (a model), from the code.
 
 **Symptom.** A call of `pg_logical_slot_get_changes` finished while its proxy was paused. After a call through another proxy and the first proxy's crash, no call returned the first result.
 A planned swap in place of the second call did the same.

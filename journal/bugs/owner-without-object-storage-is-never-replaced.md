@@ -1,6 +1,6 @@
 # An owner that could not reach object storage kept its role
 
-**Found by** an independent tester (a model; storage).
+**Found by** an independent tester (a model).
 
 **Symptom.** While only a shard's owner was cut off from object storage, no pages were uploaded and `tenant flush` did not return.
 

@@ -1,6 +1,6 @@
 # The processes of a parallel query downloaded one unlogged relation together
 
-**Found by** an independent tester (a model), in the area `latest fixes and core`. No release has this bug.
+**Found by** an independent tester (a model). No release has this bug.
 
 **Symptom.** After a planned swap, a parallel query that was the first to read an unlogged table's TOAST values failed with `58P01`.
 

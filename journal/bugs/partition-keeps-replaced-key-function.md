@@ -1,7 +1,6 @@
 # A partition kept the replaced function of its key
 
-**Found by** an independent tester (a model), in the area `session fixes`. Another, in the area
-`recovery and cancel fixes`, found that the first fix missed a partition that the same session created later.
+**Found by** an independent tester (a model). Another found that the first fix missed a partition that the same session created later.
 
 **Symptom.** After `CREATE OR REPLACE` of the SQL function in a partition key, new connections had valid rows refused by a
 partition, and invalid ones accepted.

@@ -1,6 +1,6 @@
 # A paused deletion erased the end of a history
 
-**Found by** an independent tester (a model), in the area `operator`.
+**Found by** an independent tester (a model).
 
 **Symptom.** After a controller was frozen during `tenant delete`, `undelete` failed with "no quorum of keepers".
 

@@ -1,6 +1,6 @@
 # A paused page server of 0.1.0 stopped ingesting after a swap
 
-**Found by** an independent tester (a model), in the area `upgrade and cutover fixes`.
+**Found by** an independent tester (a model).
 
 **Symptom.** During an upgrade, the last page server of 0.1.0 did not answer for 500 ms at a planned swap. It then rejected the
 clean stop record, and the tenant depended on its other page server.

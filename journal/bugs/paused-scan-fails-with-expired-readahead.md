@@ -1,6 +1,6 @@
 # A paused scan failed with 58030
 
-**Found by** an independent tester (a model), area `storage`.
+**Found by** an independent tester (a model).
 
 **Symptom.** A cursor that had paused for over 10 s, while the tenant wrote, failed at its next `FETCH`.
 

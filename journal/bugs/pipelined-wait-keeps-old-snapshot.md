@@ -2,7 +2,7 @@
 
 ## Found by
 
-An independent tester (a model) of the area proxies.
+An independent tester (a model).
 
 ## Symptom
 

@@ -2,7 +2,7 @@
 
 ## Found by
 
-An independent tester (a model), area `proxies`.
+An independent tester (a model).
 
 ## Symptom
 

@@ -19,7 +19,7 @@ A more urgent request replaces the options of the running drain within 250 ms.
 ## Failed attempts
 
 The first version also shortened a starting primary's check of its page servers to 1 s, below the 1.5 s that its successor gets. An independent tester (a model)
-of the area storage fixes showed that page servers which answer everyone in 1.15 s then caused a swap every 4.7 s. That part was removed.
+showed that page servers which answer everyone in 1.15 s then caused a swap every 4.7 s. That part was removed.
 
 ## Cost
 

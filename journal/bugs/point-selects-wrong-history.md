@@ -1,6 +1,6 @@
 # A time or an LSN selected the wrong history
 
-**Found by** an independent tester (a model), in the area `operator`.
+**Found by** an independent tester (a model).
 
 **Symptom.** After an undone restore, `--at LSN` returned a state of the undone history. A time in a history that a recovery had
 replaced returned the end of an older one.

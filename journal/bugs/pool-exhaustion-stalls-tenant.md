@@ -1,6 +1,6 @@
 # The pool deadlocked with clients that prepare synchronously
 
-**Found by** an independent tester (a model), in the area `clientleads`.
+**Found by** an independent tester (a model).
 
 **Symptom.** `pgbench -M prepared` with 1,400 clients on 8 threads committed nothing in 60 s, and PostgreSQL refused 20
 backend starts per second.
@@ -12,7 +12,7 @@ transactions, waited for the Parse. A refused start was repeated after 50 ms.
 backends serve one request at a time, and one of them may use a connection that PostgreSQL reserves for superusers. A refused start is
 repeated after 5 s, or when a backend exits. Not fixed: a superuser's transactions can take the reserved connections too.
 
-**Failed attempt.** At first all of them could. An independent tester (a model), in the area recovery and cancel fixes, showed that requests
+**Failed attempt.** At first all of them could. An independent tester (a model) showed that requests
 which wait for a table lock then took every reserved connection, so no superuser could log in to end the lock's holder.
 `test_blocked_definitions_leave_a_connection_for_a_superuser` fails with that version.
 

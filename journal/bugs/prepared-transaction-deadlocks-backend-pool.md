@@ -1,6 +1,6 @@
 # The waiters of a prepared transaction kept it from ending
 
-**Found by** an independent tester (a model), in the area `connectors`.
+**Found by** an independent tester (a model).
 
 **Symptom.** About 300 sessions waited for a row lock of a prepared transaction. `COMMIT PREPARED` got `53300` after 10 s, as did every
 other request of an ordinary role, until a superuser ended the transaction.

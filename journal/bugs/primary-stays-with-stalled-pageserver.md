@@ -1,6 +1,6 @@
 # A primary stayed on a machine whose only page server could not read the log
 
-**Found by** an independent tester (a model), area `history`.
+**Found by** an independent tester (a model).
 
 **Symptom.** With one page server cut off from the keepers and the primary's agent cut off from the other, writes stopped for 20 s.
 

@@ -2,7 +2,7 @@
 
 ## Found by
 
-An independent tester (a model), area `proxies`.
+An independent tester (a model).
 
 ## Symptom
 
@@ -19,8 +19,7 @@ compute responds.
 
 ## Failed attempts
 
-The first version counted each request as a swap, also one that reached no agent. An independent tester (a model), area
-`continuation fixes`, then waited 50 s for a write after a partition. A request now counts only if its term has ended.
+The first version counted each request as a swap, also one that reached no agent. An independent tester (a model) then waited 50 s for a write after a partition. A request now counts only if its term has ended.
 
 ## Cost
 

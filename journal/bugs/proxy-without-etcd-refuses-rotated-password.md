@@ -1,6 +1,6 @@
 # A proxy without etcd reported a rotated password as wrong
 
-**Found by** an independent tester (a model), in the area `operator`.
+**Found by** an independent tester (a model).
 
 **Symptom.** After `tenant set --rotate-passwords` for a suspended tenant, a proxy that could not reach etcd answered the new password with `28P01`, so libpq tried no other proxy.
 

@@ -1,6 +1,6 @@
 # A statement that failed with 53100 had effects
 
-**Found by** independent testers (models), areas `commits` and `clientleads`.
+**Found by** independent testers (models).
 
 **Symptom.** After a rejected `nextval` of a sequence with `CACHE`, two sessions committed the same values. A rejected `DROP DATABASE`
 left its database invalid.

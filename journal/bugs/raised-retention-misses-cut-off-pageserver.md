@@ -1,6 +1,6 @@
 # A page server without etcd expired history by an old retention
 
-**Found by** an independent tester (a model), in the area `restore`.
+**Found by** an independent tester (a model).
 
 **Symptom.** After `tenant set --retention 7d` had succeeded, a later point was lost within seconds, because the owner could not
 reach etcd.

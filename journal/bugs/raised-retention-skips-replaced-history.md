@@ -1,6 +1,6 @@
 # A raised retention did not apply to replaced histories
 
-**Found by** an independent tester (a model), in the area `operator`.
+**Found by** an independent tester (a model).
 
 **Symptom.** `restore --undo` failed after the former retention, although `tenant set --retention` had raised it.
 

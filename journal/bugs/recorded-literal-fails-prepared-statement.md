@@ -1,6 +1,6 @@
 # A recorded literal failed its prepared statement
 
-**Found by** an independent tester (a model), in the area `pool and login fixes`.
+**Found by** an independent tester (a model).
 
 **Symptom.** A named statement compared `'20030102'` with a date column that then became an integer, or with columns of both
 types. Its first execution on another backend got `22P02` for `"2003-01-02"`.

@@ -1,6 +1,6 @@
 # A recovery discarded the surviving keeper's longer WAL
 
-**Found by** two independent testers (models), in the areas `partitions` and `restore`.
+**Found by** two independent testers (models).
 
 **Symptom.** After a crash of the keepers under load, `tenant recover` usually ended at the page servers' position, and lost
 acknowledged commits that the surviving keeper had.

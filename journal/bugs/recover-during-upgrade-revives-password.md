@@ -1,6 +1,6 @@
 # A recovery during an upgrade revived a replaced password
 
-**Found by** an independent tester (a model), in the area `restore`.
+**Found by** an independent tester (a model).
 
 **Symptom.** With an upgraded controller and agents of an earlier release, `tenant recover` reset a password that SQL had set.
 

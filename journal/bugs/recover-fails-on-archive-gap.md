@@ -1,6 +1,6 @@
 # A forced recovery failed on a gap in the archived WAL
 
-**Found by** an independent tester (a model), in the area `logleads`.
+**Found by** an independent tester (a model).
 
 **Symptom.** After all keeper disks were lost during concurrent uploads, every `tenant recover` failed with "object storage has no
 WAL".

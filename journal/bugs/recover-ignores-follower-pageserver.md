@@ -1,6 +1,6 @@
 # A forced recovery ignored a follower's WAL
 
-**Found by** an independent tester (a model), in the area `operator`.
+**Found by** an independent tester (a model).
 
 **Symptom.** After the owner of a shard had restarted, `tenant recover` discarded 100 rows that the running follower had.
 

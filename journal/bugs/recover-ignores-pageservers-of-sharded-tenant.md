@@ -1,6 +1,6 @@
 # A forced recovery ignored shards at different positions
 
-**Found by** an independent tester (a model), in the area `storeleads`.
+**Found by** an independent tester (a model).
 
 **Symptom.** The shards differed by 464 kB, and `tenant recover` discarded 92 MB that all of them had.
 

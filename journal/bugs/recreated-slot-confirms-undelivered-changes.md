@@ -1,6 +1,6 @@
 # A slot that its reader had created again confirmed undelivered changes
 
-**Found by** an independent tester (a model), in the area `upgrade and cutover fixes`, from the code.
+**Found by** an independent tester (a model), from the code.
 
 **Symptom.** A transaction read a slot, dropped and created it, and read it twice. After a swap had interrupted the transaction, the slot did not return those changes again.
 

@@ -1,6 +1,6 @@
 # `57P03` came before the wait limit, or long after it
 
-**Found by** a developer's review of the 30-minute check, and an independent tester (a model) in the area `known`.
+**Found by** a model's code review of the 30-minute check, and an independent tester (a model).
 
 **Symptom.** A login was refused after 9.9 s of a limit of 10 s. A replica session that moved to an unresponsive replica was
 refused late, and so was a request that had waited briefly before an outage began.

@@ -1,6 +1,6 @@
 # After compaction, one damaged WAL bit made every log of a keeper stale
 
-**Found by** an independent tester (a model), area `keepers`.
+**Found by** an independent tester (a model).
 
 **Symptom.** Two keepers restarted with one flipped bit each in a WAL payload. Both declared all their logs stale, and no tenant had a quorum.
 

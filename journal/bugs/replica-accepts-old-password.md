@@ -1,6 +1,6 @@
 # A lagging replica accepted a replaced password
 
-**Found by** a developer's review, and by two independent testers (models) in the areas `guards` and `history`.
+**Found by** a model's code review, and by two independent testers (models).
 
 **Symptom.** After a password change, a replica whose replay lagged accepted the old password and refused the new one with
 `28P01`. The session then waited for replay, and so read rows that were written after the change.

@@ -2,7 +2,7 @@
 
 ## Found by
 
-Fuzzing of the session's messages, and an independent tester (a model), area `proxies`.
+Fuzzing of the session's messages, and an independent tester (a model).
 
 ## Symptom
 

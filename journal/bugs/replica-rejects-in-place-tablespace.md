@@ -1,6 +1,6 @@
 # No replica started while an in-place tablespace existed
 
-**Found by** an independent tester (a model), area `pages`.
+**Found by** an independent tester (a model).
 
 **Symptom.** Each start ended with `PANIC: unexpected directory entry found in pg_tblspc/`.
 

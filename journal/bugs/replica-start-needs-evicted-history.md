@@ -1,6 +1,6 @@
 # After a base run, a replica could not restart during an object storage outage
 
-**Found by** an independent tester (a model), in the area `storage`.
+**Found by** an independent tester (a model).
 
 **Symptom.** An idle tenant's replica crashed during an outage, and no new one started although the page servers' caches had room for the whole tenant.
 
@@ -10,4 +10,4 @@
 
 **Cost.** The earlier runs stay on disk until the next checkpoint, unless the cache is full. A page server that starts with an empty disk does not download them in advance.
 
-**Test.** `src/pageserver/timeline/layer_set_test.cc`, which needs the new function. The tester's script, which takes a minute, passes with the fix.
+**Test.** `src/pageserver/timeline/layer_set_test.cc`, which needs the new function. The reproduction script, which takes a minute, passes with the fix.

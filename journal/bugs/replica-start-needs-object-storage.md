@@ -1,6 +1,6 @@
 # A replica could not restart during an object storage outage
 
-**Found by** an independent tester (a model), area `storeleads`.
+**Found by** an independent tester (a model).
 
 **Symptom.** After a replica's crash, the tenant had none until object storage returned.
 

@@ -1,6 +1,6 @@
 # A replica without keepers served old data without limit
 
-**Found by** an independent tester (a model), area `history`.
+**Found by** an independent tester (a model).
 
 **Symptom.** With `baton.max_replay_lag=5s`, a replica that was cut off from the keepers still served 25 s old data.
 
@@ -8,7 +8,7 @@
 
 **Fix.** A replica also ends when, for that long, it has received no WAL and no quorum of keepers has confirmed that there is none.
 
-**Failed attempt.** Any keeper's answer counted at first. An independent tester (a model), in the area `latest fixes and core`, cut off a zone with the replica
+**Failed attempt.** Any keeper's answer counted at first. An independent tester (a model) cut off a zone with the replica
 and one keeper, whose empty replies kept the replica running.
 
 **Cost.** An outage of the quorum that outlasts `baton.max_replay_lag` (at least a minute by default) now ends the replicas too, until a quorum returns.

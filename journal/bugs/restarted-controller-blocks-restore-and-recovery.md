@@ -1,6 +1,6 @@
 # A restarted controller blocked restores for 30 minutes
 
-**Found by** an independent tester (a model), in the area `restore`.
+**Found by** an independent tester (a model).
 
 **Symptom.** After a controller that did not lead had crashed in a restore and restarted at once, the other controllers refused to
 restore or recover the tenant.

@@ -1,6 +1,6 @@
 # Restarted keepers trimmed WAL that page servers needed
 
-**Found by** independent testers (models), areas `known` and `storeleads`.
+**Found by** independent testers (models).
 
 **Symptom.** After a restart of the keepers, no primary started for as long as object storage was down.
 
@@ -8,7 +8,7 @@
 
 **Fix.** For an hour after its start, which is how long a report counts, a keeper keeps `reader_retention` of a log until every shard and
 every assigned page server has reported. If the tenant has replicas, it keeps that much for a minute in any case. (At first one server per shard sufficed; a further
-tester, a model, saw that in the code, in the area `keeper fixes`.)
+tester, a model, saw that in the code.)
 
 **Cost.** Up to `reader_retention` per log stays longer, except under disk pressure.
 

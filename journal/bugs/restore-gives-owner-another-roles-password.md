@@ -1,6 +1,6 @@
 # A restore gave the owner another role's password
 
-**Found by** an independent tester (a model), in the area `drivers and partitions`.
+**Found by** an independent tester (a model).
 
 **Symptom.** After `app` was renamed and an unprivileged role took its name, a restore to before the rename let that role's
 password log in as the owner.

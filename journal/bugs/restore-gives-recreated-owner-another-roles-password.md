@@ -1,6 +1,6 @@
 # A restore gave a recreated owner another role's password
 
-**Found by** a developer's review of [the previous fix](restore-revives-password-of-recreated-role.md).
+**Found by** a model's code review of [the previous fix](restore-revives-password-of-recreated-role.md).
 
 **Symptom.** `app` was dropped and created again, later renamed, and an unprivileged role took its name. After a restore to before the
 rename, that role's password logged in as the owner.

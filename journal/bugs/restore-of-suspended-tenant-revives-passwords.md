@@ -1,6 +1,6 @@
 # A restore of a suspended tenant revived removed passwords
 
-**Found by** an independent tester (a model), in the area `recovery and cancel fixes`.
+**Found by** an independent tester (a model).
 
 **Symptom.** After `ALTER ROLE postgres PASSWORD NULL`, or `ALTER ROLE app NOLOGIN PASSWORD 'new'`, a restore of the suspended
 tenant accepted the former passwords. So did any restore of a suspended tenant with over 256 login roles.

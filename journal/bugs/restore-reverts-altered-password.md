@@ -1,6 +1,6 @@
 # A restore revived a replaced password
 
-**Found by** an independent tester (a model), in the area `operator`.
+**Found by** an independent tester (a model).
 
 **Symptom.** After `ALTER ROLE app PASSWORD`, a restore or an undeletion refused the new password and accepted the generated one
 again.

@@ -1,6 +1,6 @@
 # A restore revived the password of a role that was dropped and created again
 
-**Found by** an independent tester (a model), in the area `pool and login fixes`.
+**Found by** an independent tester (a model).
 
 **Symptom.** After `app` was replaced by a new role of that name, a restore to before that accepted the former password and
 refused the current one.

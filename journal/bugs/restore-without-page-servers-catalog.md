@@ -1,6 +1,6 @@
 # A restore left no primary while the page servers could not reach etcd
 
-**Found by** an independent tester (a model; storage).
+**Found by** an independent tester (a model).
 
 **Symptom.** With every page server of the tenant cut off from etcd, `tenant restore` replaced the timeline, and no primary started on the new one until they reached etcd.
 

@@ -1,6 +1,6 @@
 # A restore without a quorum left keepers `recovering`
 
-**Found by** an independent tester (a model), in the area `restore`.
+**Found by** an independent tester (a model).
 
 **Symptom.** After two keepers had lost their disks and the tenant was restored, they stayed `recovering`, and all their tenants
 `degraded`, until the replaced history expired.

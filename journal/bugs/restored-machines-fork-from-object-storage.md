@@ -1,6 +1,6 @@
 # Restored machines wrote a second history beside a newer bucket
 
-**Found by** an independent tester (a model), in the area `deploy`.
+**Found by** an independent tester (a model).
 
 **Symptom.** After every machine had been restored from a backup while the bucket stayed current, the tenant was `ok`, but its new commits
 vanished at the next swap, and later ones were applied to the other history's pages. `tenant recover` was refused. The same

@@ -1,6 +1,6 @@
 # A deleted or replaced history depended on keepers that nothing protected
 
-**Found by** an independent tester (a model), in the area `keepers`; testers in the areas `operator` and `logleads` found further
+**Found by** an independent tester (a model); others found further
 triggers.
 
 **Symptom.** `tenant undelete` returned 1 of 1,001 acknowledged rows after one keeper had lost its disk. After keepers were

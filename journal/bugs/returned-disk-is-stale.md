@@ -1,6 +1,6 @@
 # A keeper's disk is stale after one start without it
 
-**Found by** an independent tester (a model), area `keepers`.
+**Found by** an independent tester (a model).
 
 **Symptom.** Two keepers start with empty directories, as when their disks are not mounted. One disk returns unchanged, but only a forced recovery ends the outage. No row is lost.
 

@@ -1,6 +1,6 @@
 # The repair of a branch missed layers that its source had restored
 
-**Found by** an independent tester (a model; storage).
+**Found by** an independent tester (a model).
 
 **Symptom.** The bucket was replaced by a copy that lacked a branch and some layers that it had inherited. The source's page server uploaded them again, but `tenant flush` of the branch reported data loss unless its own page server had cached them.
 

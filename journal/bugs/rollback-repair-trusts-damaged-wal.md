@@ -1,6 +1,6 @@
 # The repair of a rollback discarded layers in favor of damaged WAL
 
-**Found by** an independent tester (a model; storage).
+**Found by** an independent tester (a model).
 
 **Symptom.** After a rollback of the bucket, a page server that lacked one layer discarded the others in order to replay the WAL, although a WAL object was damaged.
 

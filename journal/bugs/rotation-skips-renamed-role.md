@@ -1,6 +1,6 @@
 # A password rotation skipped a renamed role
 
-**Found by** independent testers (models), in the areas `review`, `proxies` and `reply fixes`.
+**Found by** independent testers (models).
 
 **Symptom.** After `ALTER ROLE app RENAME TO courier`, `tenant set --rotate-passwords` succeeded, and the previous password
 still logged in.

@@ -1,6 +1,6 @@
 # One tenant's `scram_iterations` blocked its agent
 
-**Found by** an independent tester (a model), in the area `guards`.
+**Found by** an independent tester (a model).
 
 **Symptom.** With `scram_iterations=100000000`, a password rotation stopped the agent for all its tenants. With 600,000, the
 proxy refused the right password for a further database.

@@ -1,6 +1,6 @@
 # A session reached another database after a rename
 
-**Found by** independent testers (models), in the areas `guards`, `review` and `clientleads`.
+**Found by** independent testers (models).
 
 **Symptom.** After `ALTER DATABASE ... RENAME`, a new replica connection was in the database that used to have the name. A
 replica session that moved continued in the database that had taken its name. A session in a new database was refused by a

@@ -1,6 +1,6 @@
 # A confirmed setting reverted on a candidate that had been down
 
-**Found by** an independent tester (a model), in the area `continuation fixes`.
+**Found by** an independent tester (a model).
 
 **Symptom.** `tenant set` succeeded while an idle candidate was down. That agent returned during an outage of etcd, took over, and
 ran the primary with the previous setting.

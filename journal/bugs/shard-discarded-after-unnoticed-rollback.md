@@ -6,7 +6,7 @@
 have the WAL`. After a restore or a deletion, `--undo` and `undelete` failed. The commits since the copy were lost, although the page servers' disks had been intact.
 
 **Cause.** An owner notices a rollback only when it writes or refreshes its manifest. All four operations start from the stored manifest, and then make the page servers discard their files.
-The tester suspected that a move accepts an ingest error; in the reproduction, the new page servers were within the tolerated lag of 16 MiB.
+The report suspected that a move accepts an ingest error; in the reproduction, the new page servers were within the tolerated lag of 16 MiB.
 
 **Fix.** The controller first has the shard's live page servers compare the stored manifest with their own (`checks_manifest`). While one of them repairs a rollback, the operation waits, and
 fails after 20 s without a change. A split, a restore and a deletion with retention then flush the tenant. Without a rollback of a manifest they have the owners upload what they have ingested, because a copy can lack only WAL objects.

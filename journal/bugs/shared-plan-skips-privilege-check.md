@@ -1,6 +1,6 @@
 # A shared plan bypassed privileges and row-level security
 
-**Found by** two independent testers (models), in the areas `guards` and `sessions`.
+**Found by** two independent testers (models).
 
 **Symptom.** A session read a table in a schema without `USAGE`, and got the result of a function without `EXECUTE`, after another
 `SET ROLE` or before a `REVOKE` had left the plan in the backend. A policy that called a function labeled `IMMUTABLE`, whose

@@ -1,6 +1,6 @@
 # A slot lost the changes of a reply that the proxy never released
 
-**Found by** an independent tester (a model), in the area `connectors`.
+**Found by** an independent tester (a model).
 
 **Symptom.** During a keeper outage, `pg_logical_slot_get_changes` failed with `08007`, and no later call returned its changes. The loss of the proxy's link did the same.
 
@@ -11,7 +11,7 @@ A pipelined second call also confirmed the first one's result.
 starts at the undelivered position. A lost link counts for all its sessions, and a handover for the interrupted ones. A call that had arrived before the previous result was complete confirms nothing.
 
 **Failed attempt.** At first, the replies that followed a client's Terminate message counted as released, so `PQfinish` during a call still lost its changes. An independent
-tester (a model) of the area `replication and import fixes` found that. They now count as lost.
+tester (a model) found that. They now count as lost.
 
 **Cost.** After a lost link, a slot repeats its last result also if the client had it. A proxy of an earlier release sends no number, so the outage still loses the changes until it is upgraded.
 

@@ -1,6 +1,6 @@
 # A planned swap disconnected sessions that had read a slot
 
-**Found by** an independent tester (a model), in the area `upgrade and cutover fixes`.
+**Found by** an independent tester (a model).
 
 **Symptom.** An idle session that had called `pg_logical_slot_get_changes` was disconnected by a planned swap.
 

@@ -2,7 +2,7 @@
 
 ## Found by
 
-Independent testers (models) of the areas proxies and storage fixes.
+Independent testers (models).
 
 ## Symptom
 

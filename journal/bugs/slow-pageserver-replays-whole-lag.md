@@ -1,6 +1,6 @@
 # A swap waited for a slow page server's whole lag during an object storage outage
 
-**Found by** an independent tester (a model), area `known`.
+**Found by** an independent tester (a model).
 
 **Symptom.** After the loss of the fast page server and the primary, the slow server replayed 480 MB, and the first write came after 16 to 18 s.
 

@@ -2,7 +2,7 @@
 
 ## Found by
 
-An independent tester (a model), area `connectors`.
+An independent tester (a model).
 
 ## Symptom
 

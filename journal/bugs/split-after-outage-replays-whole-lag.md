@@ -1,6 +1,6 @@
 # A split after an object storage outage made computes wait for a replay
 
-**Found by** an independent tester (a model), area `core`.
+**Found by** an independent tester (a model).
 
 **Symptom.** A split that was requested during an outage took effect as soon as the store returned. With slowed page servers, the first write
 after a crash then took 22 s instead of 0.7 s.

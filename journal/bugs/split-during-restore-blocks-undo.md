@@ -1,6 +1,6 @@
 # A restore undid a concurrent split
 
-**Found by** an independent tester (a model), in the area `storeleads`.
+**Found by** an independent tester (a model).
 
 **Symptom.** Both commands succeeded, the tenant had one shard, and `restore --undo` failed.
 

@@ -1,6 +1,6 @@
 # A copy of the bucket from before a split was unusable
 
-**Found by** an independent tester (a model), area `storage`.
+**Found by** an independent tester (a model).
 
 **Symptom.** After a return to that copy, page servers with empty disks could not start the tenant, and no branch worked at any position.
 

@@ -1,6 +1,6 @@
 # A split stopped the reads of nodes that could not reach etcd
 
-**Found by** an independent tester (a model), area `storage`.
+**Found by** an independent tester (a model).
 
 **Symptom.** After `tenant split`, uncached reads failed with `58030`: at once if the page servers were cut off from etcd, and after 30 s if the agents were.
 

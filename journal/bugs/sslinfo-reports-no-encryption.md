@@ -1,6 +1,6 @@
 # `sslinfo` reported no encryption
 
-**Found by** a developer's review.
+**Found by** a model's code review.
 
 **Symptom.** `ssl_is_used()` returned false on a TLS connection.
 

@@ -1,6 +1,6 @@
 # A starting etcd member counted as empty
 
-**Found by** an independent tester (a model), in the area `operator`.
+**Found by** an independent tester (a model).
 
 **Symptom.** Two empty members [still bootstrapped](two-empty-etcd-members-split-the-catalog.md) if the third crashed during its start. All three later served linearizable reads with different keys.
 

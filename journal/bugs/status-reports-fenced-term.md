@@ -1,6 +1,6 @@
 # `baton status` reported a fenced or abandoned term, or a fenced primary
 
-**Found by** the 30-minute check on one machine, which twice saw term 93 after term 94. An independent tester (a model), area `core`, found the other two cases.
+**Found by** the 30-minute check on one machine, which twice saw term 93 after term 94. An independent tester (a model) found the other two cases.
 
 **Symptom.** Keepers A and B have a new term, and C lags. While B and the agents do not answer, `status` shows C's term and primary.
 After two stalled elections, it shows a term that reached only one keeper.

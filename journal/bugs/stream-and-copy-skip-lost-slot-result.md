@@ -1,6 +1,6 @@
 # `START_REPLICATION` and a slot's copy skipped a lost result
 
-**Found by** an independent tester (a model), in the area `import and replication`.
+**Found by** an independent tester (a model).
 
 **Symptom.** After a client had missed the result of `pg_logical_slot_get_changes`, neither `pg_recvlogical` nor a slot from `pg_copy_logical_replication_slot` returned those changes.
 

@@ -1,6 +1,6 @@
 # A swap needs a link between the two live keepers (open)
 
-**Found by** an independent tester (a model), area `core`.
+**Found by** an independent tester (a model).
 
 **Symptom.** One keeper is down, and the other two cannot reach each other. Commits continue. If the primary then crashes after an append
 that reached only one of them, no successor starts until one of the two faults ends. No data is lost.

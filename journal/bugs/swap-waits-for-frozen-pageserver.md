@@ -1,6 +1,6 @@
 # A swap waited two minutes for a frozen follower page server
 
-**Found by** an independent tester (a model), area `history`.
+**Found by** an independent tester (a model).
 
 **Symptom.** The owner refused the first request for the start-up archive, and the agent then waited only for the frozen follower.
 

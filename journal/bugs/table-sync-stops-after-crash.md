@@ -2,7 +2,7 @@
 
 ## Found by
 
-An independent tester (a model), in the area `replication`. Before that, a test that moves a database in and back out had failed
+An independent tester (a model). Before that, a test that moves a database in and back out had failed
 in 1 of 9 runs.
 
 ## Symptom

@@ -2,7 +2,7 @@
 
 ## Found by
 
-An independent tester (a model), area `commits`.
+An independent tester (a model).
 
 ## Symptom
 

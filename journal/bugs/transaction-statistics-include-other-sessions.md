@@ -1,6 +1,6 @@
 # The `pg_stat_xact_` views showed other sessions' counts
 
-**Found by** a developer's review.
+**Found by** a model's code review.
 
 **Symptom.** Under load, the views included scans, rows and calls of other sessions.
 

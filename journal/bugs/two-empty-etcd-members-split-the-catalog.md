@@ -1,6 +1,6 @@
 # Two empty etcd members diverged from the third
 
-**Found by** an independent tester (a model), in the area `restore`.
+**Found by** an independent tester (a model).
 
 **Symptom.** Two members started with empty disks while the third was down. After its return, all three served linearizable reads in one
 cluster, but only the third had the former keys, and its revision differed (2 of 2 runs).

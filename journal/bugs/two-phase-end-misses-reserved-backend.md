@@ -1,6 +1,6 @@
 # `COMMIT PREPARED` did not reach the reserved backend
 
-**Found by** an independent tester (a model), in the area of clients.
+**Found by** an independent tester (a model).
 
 **Symptom.** While the waiters of a prepared transaction held every backend, its `COMMIT PREPARED` got `53300` if it had a comment, was the Bind of an
 existing statement, or came from a session that had not yet been reopened after a swap.
@@ -16,7 +16,7 @@ waiter would take the backend, so a slow coordinator would fail them all in turn
 
 **Limits.** A moved session that a preloaded library pins can keep the reserved backend; a superuser can still log in.
 
-**Failed attempts.** The first fix also opened sessions with `idle_session_timeout` in the reserved pool. An independent tester (a model), area `tools`,
+**Failed attempts.** The first fix also opened sessions with `idle_session_timeout` in the reserved pool. An independent tester (a model)
 showed that one of them then blocked every `COMMIT PREPARED`.
 
 **Cost.** At the limit, a moved session is queued twice for its first request.

@@ -1,6 +1,6 @@
 # Undelete and undo took each other's histories
 
-**Found by** an independent tester (a model), in the area `operator`.
+**Found by** an independent tester (a model).
 
 **Symptom.** `undelete` returned a history that a restore had replaced. `restore --undo` on a tenant that was only undeleted
 dropped its later commits.

@@ -1,6 +1,6 @@
 # Undelete read a local time as UTC
 
-**Found by** an independent tester (a model), in the area `operator`.
+**Found by** an independent tester (a model).
 
 **Symptom.** `undelete --at` with a time in Asia/Tokyo and no zone returned rows that were nine hours too new.
 

@@ -1,6 +1,6 @@
 # An undeletion or an undone restore emptied the unlogged tables
 
-**Found by** an independent tester (a model), in the area `restore`.
+**Found by** an independent tester (a model).
 
 **Symptom.** `tenant undelete` and `tenant restore --undo` returned empty unlogged tables if the tenant had been running.
 

@@ -1,6 +1,6 @@
 # A short statement_timeout kept an unlogged table unusable
 
-**Found by** an independent tester (a model), area `storeleads`.
+**Found by** an independent tester (a model).
 
 **Symptom.** After a planned swap, every statement on a large unlogged table was canceled, for as long as its timeout was shorter than the download.
 

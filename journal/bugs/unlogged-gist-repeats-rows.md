@@ -1,6 +1,6 @@
 # An unlogged GiST index repeated rows after a planned swap
 
-**Found by** an independent tester (a model), area `pages`.
+**Found by** an independent tester (a model).
 
 **Symptom.** After two planned swaps, an index scan returned rows several times, and an `INSERT` never ended.
 

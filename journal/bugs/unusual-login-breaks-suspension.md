@@ -1,6 +1,6 @@
 # A large verifier or a LATIN1 role name broke suspension
 
-**Found by** an independent tester (a model), in the area `guards`.
+**Found by** an independent tester (a model).
 
 **Symptom.** A verifier of 30 MB made every node grow by 170 MB or more. A login role whose name is not UTF-8 caused endless
 swaps instead of a suspension.

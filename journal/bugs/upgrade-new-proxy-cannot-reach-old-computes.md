@@ -1,6 +1,6 @@
 # An upgraded proxy had healthy primaries of 0.1.0 replaced
 
-**Found by** an independent tester (a model), in the area `operator`.
+**Found by** an independent tester (a model).
 
 **Symptom.** In an upgrade by machine, an upgraded proxy served no client of a primary on a 0.1.0 agent, and had that primary
 fenced every 4 s.

@@ -1,6 +1,6 @@
 # Page servers of 0.1.0 rejected the WAL of upgraded computes
 
-**Found by** an independent tester (a model), in the area `operator`.
+**Found by** an independent tester (a model).
 
 **Symptom.** After a suspension or a planned swap on an upgraded agent, the page servers stopped at the clean stop record, and no
 primary started.

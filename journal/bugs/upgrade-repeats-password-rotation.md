@@ -11,7 +11,7 @@
 **Fix.** The agent reads both. The role's comment counts if it has a later version of the marker's timeline, or if only it names the
 current timeline or one whose passwords the tenant keeps. No loaded dump can have any of these.
 
-**Failed attempts.** The first fix omitted the last case. An independent tester (a model), area `storage`, showed that the restore of a branch
+**Failed attempts.** The first fix omitted the last case. An independent tester (a model) showed that the restore of a branch
 that a release had provisioned then removed the other roles' passwords. `test_restore_keeps_the_passwords_of_a_branch_that_a_release_provisioned` covers it.
 
 **Cost.** One more query in each provisioning. Not measured.

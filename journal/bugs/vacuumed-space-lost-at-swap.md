@@ -1,6 +1,6 @@
 # Space that VACUUM had freed was not reused after a swap
 
-**Found by** an independent tester (a model), area `pages`.
+**Found by** an independent tester (a model).
 
 **Symptom.** A table grew from 48 to 89 MB although it was nearly empty, also after further vacuums.
 

@@ -2,7 +2,7 @@
 
 ## Found by
 
-An independent tester (a model) of the area session fixes.
+An independent tester (a model).
 
 ## Symptom
 

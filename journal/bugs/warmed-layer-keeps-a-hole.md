@@ -1,6 +1,6 @@
 # A cached layer with a hole counted as complete
 
-**Found by** an independent tester (a model), area `storage`.
+**Found by** an independent tester (a model).
 
 **Symptom.** Page servers that had warmed their caches failed reads with `58030` in an object storage outage, and could not repair an older copy of the bucket.
 

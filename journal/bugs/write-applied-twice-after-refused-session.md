@@ -2,7 +2,7 @@
 
 ## Found by
 
-Independent testers (models), areas `proxies` (from the code) and `drivers and partitions` (reproduced).
+Independent testers (models). One found it in the code, and another reproduced it.
 
 ## Symptom
 

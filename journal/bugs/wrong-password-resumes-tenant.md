@@ -1,6 +1,6 @@
 # Wrong and expired passwords resumed a tenant, and a long user name did not
 
-**Found by** independent testers (models), in the areas `known` and `guards`.
+**Found by** independent testers (models).
 
 **Symptom.** A wrong password started a tenant that had never run, had over 256 login roles, or had its passwords rotated while
 it was suspended. So did an expired password. A user name of over 63 bytes was refused while its tenant was suspended.
