@@ -30,7 +30,8 @@ test the current one. Two are open:
 | --- | --- |
 | Another session's `session_replication_role` converted a prepared statement's literals again | 6,000 random requests of four sessions, compared with PostgreSQL and then minimized. The first guess, a failed duplicate Parse, was wrong |
 | [A restore assigned transaction ids again](bugs/restore-assigns-transaction-ids-again.md) | Looking for the siblings of the same bug in `tenant recover` |
-| A cutover lost the last changes if the import's publication had a row filter or omitted updates | Changing the source in 15 ways between an import and its cutover |
+| **Open:** a cutover loses the last changes if the import's publication has a row filter or omits updates | 16 variants of a source and its changes between an import and its cutover |
+| **Open:** with `--map-role`, a `regrole` value of a mapped role fails every cutover | The same |
 | A restore repeated the `pg_cron` run that it was meant to undo | Reading the fix of skipped runs |
 | `cutover --back` lost the tenant's large objects | Reading: the forward direction refuses them |
 | A procedure could not truncate a table at the storage quota | Trying 28 statements at the quota |
@@ -42,7 +43,7 @@ test the current one. Two are open:
 | Page stamps | 68 pairs of a lost commit and a reader that waits for its lock, keeps a cursor, or reads through a function. Four further seeds of `test_lost_commits.py` |
 | Logged replies | 2,960 sessions with random pipelines lost their replies in a crash or a link reset. Replies, rows and settings were compared with PostgreSQL. 13 differed, of which 11 were read: each only in an extra ParameterStatus |
 | Repetition after a notice | 1,960 such sessions with notices, also with data, through one or two failures |
-| Prefetch | 371 joins with and without cached pages, on an earlier commit |
+| Prefetch | 371 joins with and without cached pages, on an earlier commit; 75 cold GiST scans beside inserts and vacuums |
 | Suspension with idle sessions | Twelve changes of a suspended tenant, such as its recreation; 156 requests around the moment of suspension. The first two attempts paused too briefly and caused none |
 | Memory ranges, storage quotas | Writes to six kinds of index while buffers expire, and 1,500 failed extensions, each followed by a comparison of the rows |
 | Automatic splits, shard moves | Restores, undeletions, branches and wiped page servers during them; a split through an outage, a slow bucket and a crash |
