@@ -157,3 +157,15 @@ The same command ran on 5dfd005, at a load average of about 30. It had 616 fault
 | --- | --- | --- |
 | 4 | `P4.unavailable` | Two tenants had no read or write for the same 11.9 s, in which an outage of the page servers and object storage met a silent machine. The cause is unknown |
 | 3 | `P4.hang` | Without a quorum of keepers, three reads got their `08007` after 12.1 to 12.2 s instead of 12 s |
+
+Two runs of 10 minutes with seed 7 followed, each on 4 cores that compilers shared, at a load average of 130 to 230. `check-faults` passed, with 84 faults and a longest write gap of 6.3 s.
+`faults.fleet local --write-rate 200`, which is meant for 32 idle cores, had 214 faults. **It violated no rule about data or sessions, but did not pass.**
+
+| Reports | Rule | Event |
+| --- | --- | --- |
+| 22 | `P4.unavailable` | Seven, of up to 15.8 s, followed the final wipe: the wiped keeper needed 9 s to listen, and two others did not answer for seconds, so three starts timed out. The rest belong to the busy tenant; those that were read, of up to 11.8 s, coincide with a planned swap whose stop took 9.4 s |
+| 7 | `P4.hang` | Connections and requests took 12.1 to 17.5 s |
+| 56 | `status.slow`, `run.too_few_operations` | Eight slow commands, counted for each tenant, and too few requests in the busy tenant's partitions |
+
+Keepers missed the controller's timeout of 2 s throughout that run, so a lack of CPU time probably explains these. That is not proven, and nothing was changed because of them.
+The causes of the 11.9 s and the 12.2 s above remain unknown. One candidate is in `ClientConnection::limit_stall_time`: it exempts 2 s or more on a healthy link, which the rule counts.

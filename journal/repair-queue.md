@@ -21,8 +21,20 @@ fleet, and slept four times as long as it had planned. Each creation of a tenant
 | Replacements of a lost page server; of a lost keeper | 60 and 22 a second | 500 |
 | Failover of that page server's owners | 37 s | 5 s |
 
-The repair targets are **missed**. etcd used three times the CPU time of the controller. Every move is at least one read and one transaction through its JSON gateway, a keeper change
-four of each, and every write goes to every node. In that run each move also ended with a refresh, for which etcd counts all keys; a move now waits for the watch instead.
-The next step is to store many moves in one transaction.
+In that run each move also ended with a refresh, for which etcd counts all keys; a move now waits for the watch instead. The next run, also on 4 shared cores, made 515 failovers,
+352 replacements of a follower and 44 of a keeper a second. etcd still used more than twice the controller's CPU time.
+
+## Batches in etcd
+
+`EtcdClient` now combines the reads, and the writes, of tenant records that threads issue while an earlier request is in flight. Each write is a nested transaction with its own condition, and
+a lone request is sent as before. Rejected: one flat transaction from a queue in the controller, in which one conflict fails every move.
+
+| 10,001 failovers; three alternating runs on 4 cores of a busy machine | Single requests | Batches |
+| --- | --- | --- |
+| Failovers a second | 377, 429, 576 | 720, 962, 863 |
+| etcd's CPU time per failover, ms | 3.2, 3.7, 3.0 | 1.5, 1.5, 1.3 |
+
+The other moves did not gain: 300 followers and 33 keepers a second, in one run. On three or four nodes, `max_concurrent_moves` admits 8 at once, so their latency sets the rate. A keeper change has four
+writes in sequence, each with a round of the keepers' syncs. A higher limit for moves that copy nothing was not tried. [The targets](fleet-targets.md) have the remaining misses.
 
 **Not done.** Every node still rewrites its whole copy of the catalog after a change, and the backup is one object.
