@@ -10,9 +10,9 @@ layers and plain's tables out of the kernel's page cache by evicting them five t
 | Uniform point reads without a file cache at 0.8 times plain | 0.22 | **Missed:** 0.31. 10,566 and 10,877 a second against 33,002 to 34,875 | `page_reads --plain --data-mb 512 --seconds 8 --phases read read read`; Baton's third phase was cut off |
 | 2 block reads per page after updates | 7 | **Partly:** 1.01 after a load, up to 6.6 during batch updates, 2.5 and then 1.9 in the next 30 s of reads, 2.5 under point updates | `page_reads --data-mb 384 --seconds 15 --phases batch batch batch read read update`, with `memtable_size=4MB` and `cache_size=576MB` |
 | Disk space of 1.5 times the data | 4.5 | **Not shown for 30 minutes at 40 MB/s.** For 45 s at 7 MB/s, a cache of 1.5 times the table's size needed at most 0.03 GETs per page | The same run |
-| Each access path at twice plain's time, 1 ms away | Up to 18 | Met here: 0.2 to 0.7 for all twelve. Plain's disk was slow, and its times doubled between two runs | `access_paths --repeats 5`, medians |
+| Each access path at twice plain's time, 1 ms away | Up to 18 | Met here: 0.2 to 0.7 for all twelve. Plain's disk was slow, and against its faster run the GiST scans are at 1.9 and 1.6 | `access_paths --repeats 5`, medians |
 | Keeper egress of 3 times the WAL with 64 shards | 128 | 2.0; 80 MB/s were not held | [wal-distribution.md](wal-distribution.md) |
-| A cache of 10%, 20 ms from object storage: 22,000 pages/s, p99 below 60 ms | 2,200 | **Missed:** 4,600 to 5,300 pages/s when saturated, with two cores busy; p99 of 270 ms at 2,000 a second | `cold_clients --from-disk --tenants 8 --rates 0 0 2000 --object-latency-ms 20`, with `cache_size=12MB` |
+| A cache of 10%, 20 ms from object storage: 22,000 pages/s, p99 below 60 ms | 2,200 | **Missed:** 3,500 to 5,300 pages/s when saturated, with up to two cores busy; p99 of 270 ms at 2,000 a second | `cold_clients --from-disk --tenants 8 --rates 0 0 2000 --object-latency-ms 20`, with `cache_size=12MB` |
 | Reads during both drains at 0.8 times | 0.05 | **Not shown:** 0.74 in the 4 s of the drains, 0.47 in the worst second, 1.2 afterwards. The seconds before ranged from 0.7 to 1.3 | `drains --data-mb 256 --seconds 40 --clients 16` |
 | 300 cold computes from disk: every p99 normal within 10 s | Never run | **Not shown.** With 40 tenants at the same rate each, the worst p99 was 8 ms in the first 10 s and 30 ms in the next | `cold_clients --from-disk --tenants 40 --rates 4444 4444` |
 
