@@ -459,7 +459,7 @@ void add_tenant_commands(CLI::App& tenant, CommandLine& command_line) {
   add_name(add_command("flush", "Wait until all commits are in object storage", flush_tenant));
   add_name(add_command("split", "Double the number of page server shards, online", split_tenant))
       ->add_option("--shards", arguments->shard_count, "Double until the tenant has this many")
-      ->check(CLI::IsMember({1, 2, 4, 8, 16, 32, 64}));
+      ->check(CLI::IsMember({1, 2, 4, 8, 16, 32, 64, 128, 256}));
   CLI::App* swap = add_name(add_command("swap", "Replace the primary in a new term", swap_primary));
   swap->add_option("--agent", arguments->agent_id, "The agent to start it on (default: another candidate)");
   swap->add_flag("--force", arguments->forces_swap,
