@@ -60,6 +60,24 @@ Status check_published_tables(const ImportStream& stream) {
       stream.slot_name, tables, kImportSubscription);
 }
 
+/// Returns a text that each ALTER PUBLICATION changes. Fails unless the publication has every change of its
+/// tables.
+StatusOr<std::string> read_publication_version(const ImportStream& stream) {
+  // Older servers lack some of these columns.
+  constexpr const char* kQuery = R"(
+    SELECT concat(p.xmin, ARRAY(SELECT xmin FROM pg_publication_rel WHERE prpubid = p.oid ORDER BY prrelid))
+    FROM pg_publication p
+    WHERE pubname = $1 AND pubinsert AND pubupdate AND pubdelete AND NOT to_jsonb(p) @> '{"pubtruncate": false}'
+      AND NOT EXISTS (SELECT FROM pg_publication_rel r
+        WHERE prpubid = p.oid AND coalesce(to_jsonb(r) ->> 'prqual', to_jsonb(r) ->> 'prattrs') IS NOT NULL))";
+  ASSIGN_OR_RETURN(std::string version, run_query(stream.source_database, kQuery, {stream.slot_name}));
+  if (!version.empty()) return version;
+  return make_error(StatusCode::kFailedPrecondition,
+                    "the source's publication {} omits changes: remove its row filters and column lists, and "
+                    "let it publish insert, update, delete and truncate",
+                    stream.slot_name);
+}
+
 /// Only a superuser sees the options of every user mapping.
 void erase_hidden_options(const SchemaObjects& source_objects, SchemaObjects& tenant_objects) {
   for (auto& [name, tenant_object] : tenant_objects) {
@@ -120,6 +138,13 @@ Status SchemaComparison::check_schemas() {
   }
   if (!differences.empty()) return make_difference_error(std::move(differences));
   RETURN_IF_ERROR(check_published_tables(stream_));
+  ASSIGN_OR_RETURN(const std::string version, read_publication_version(stream_));
+  // The checksums since the previous call do not cover what the publication omitted after them.
+  if (std::exchange(publication_version_, version).value_or(version) != version) {
+    return make_error(StatusCode::kFailedPrecondition,
+                      "the source's publication {} has changed during the cutover: repeat the command",
+                      stream_.slot_name);
+  }
   return check_subscribed_tables(stream_);
 }
 

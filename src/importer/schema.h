@@ -38,6 +38,7 @@ class SchemaComparison {
   ImportStream stream_;
   CatalogReader reader_;
   RoleMap role_map_;
+  std::optional<std::string> publication_version_;
   DefinitionComparison definitions_;
 };
 

@@ -2,11 +2,13 @@
 
 import contextlib
 import random
+import subprocess
 
 import psycopg
 import pytest
 from psycopg.conninfo import make_conninfo
 
+from support.cluster import BATON
 from support.computes import crash_primary
 from support.extensions import build_extensions
 from support.page_store import repeat_in_background
@@ -292,3 +294,39 @@ def test_reverse_replication_lets_the_clients_go_back(shared_cluster, start_sour
     assert source.query_tenant(LIST_IMPORT_OBJECTS) == execute_on(owner_url, "SELECT oid FROM pg_subscription") == []
     with pytest.raises(psycopg.OperationalError):
         execute_on(url, "SELECT count(*) FROM pgbench_history")
+
+
+def test_cutover_loses_no_change_that_the_publication_omits(cluster):
+    with run_managed_postgres("depot") as (_, url):
+        # Above 32 MB, the checksums precede the end of the source's writes.
+        execute_on(
+            url,
+            """CREATE TABLE item (id int PRIMARY KEY, version int); INSERT INTO item VALUES (1, 0);
+            CREATE TABLE filler (id int PRIMARY KEY, payload text);
+            INSERT INTO filler SELECT id, repeat('x', 1000) FROM generate_series(1, 36000) id""",
+        )
+        cluster.run("tenant", "import", "depot", "--from", url, "--follow", "--map-role=postgres=app")
+        [(publication_name,)] = execute_on(url, "SELECT pubname FROM pg_publication")
+        command = [BATON, "--dir", cluster.directory, "tenant", "cutover", "depot", "--from", url]
+
+        def alter_publication(change):
+            execute_on(url, f"ALTER PUBLICATION {publication_name} {change}")
+
+        for change in ("TABLE filler, item WHERE (id > 1)", "TABLE filler, item (id)", "(publish = 'insert')"):
+            alter_publication(f"SET {change}")
+            assert "omits changes" in subprocess.run(command, capture_output=True, text=True).stderr
+            alter_publication("SET TABLE filler, item")
+            alter_publication("SET (publish = 'insert, update, delete, truncate')")
+
+        with cluster.connect("depot") as connection:
+            # The lock delays the checksums, whose snapshots exist by then.
+            connection.execute("BEGIN; LOCK filler")
+            with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as cutover:
+                assert any(line.startswith("comparing the checksums") for line in cutover.stderr)
+                alter_publication("SET (publish = 'insert')")
+                execute_on(url, "UPDATE item SET version = 1")
+                alter_publication("SET (publish = 'insert, update, delete, truncate')")
+                connection.execute("ROLLBACK")
+                assert "has changed during the cutover" in cutover.stderr.read()
+        assert cutover.returncode != 0
+        assert "other rows" in subprocess.run(command, capture_output=True, text=True).stderr
