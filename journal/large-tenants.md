@@ -4,6 +4,8 @@
 
 No cluster had held more than a few GB of real rows. The earlier benchmark's 256 GiB were nearly empty pages on one page server, without load.
 
+[The run at size](run-at-size.md) has the figures at 10 and 100 GB.
+
 ## The benchmark at 1 GB
 
 One run of `./baton bench storage.large_tenant --seconds 10` with MinIO 2025-01-20 and `pageserver.deletion_delay=5s`. All nodes shared four cores of a busy
@@ -31,9 +33,9 @@ jobs that take no time. It omits WAL objects, history, heat maps, the commits of
 
 | Tenant | Shards | Most runs; layers per shard | Whole manifest | PUTs/s | Manifests, kB/s | Layers, MB/s | Base run every |
 | --- | --- | --- | --- | --- | --- | --- | --- |
-| 67 GB | 1 | 19; 1,253 | 192 kB | 6.4 | 13 | 298 | 0.1 h |
-| 1 TB | 8 | 21; 2,332 | 357 kB | 6.7 | 15 | 316 | 1.7 h |
-| 23 TB | 256 | 25; 1,690 | 262 kB | 47 | 261 | 350 | 40 h |
+| 67 GB | 1 | 19; 1,253 | 192 kB | 6.4 | 26 | 298 | 0.1 h |
+| 1 TB | 8 | 21; 2,332 | 357 kB | 6.7 | 40 | 316 | 1.7 h |
+| 23 TB | 256 | 25; 1,690 | 262 kB | 47 | 544 | 350 | 40 h |
 
 Metadata is no limit. Uniform updates upload 7.5 to 8.7 times the WAL, of which base runs are 4. The shards of such a tenant reach their base runs at
 the same time, and only each node's `compaction_threads` spreads that work.
@@ -42,7 +44,7 @@ the same time, and only each node's `compaction_threads` spreads that work.
 
 | Limit | Evidence | Why it stays |
 | --- | --- | --- |
-| After both page servers restart, a swap replays up to 512 MiB | 16 shards, both servers and the primary killed: the first write took 4.7 s after 416 MiB of wide rows, and 4.2 s after 311 MiB of narrow ones. One run each on a busy machine | A seal every 32 MiB would cost 256 shards 600 PUTs/s at 40 MB/s, by arithmetic. So shards still seal that often only while their follower lags |
+| After both page servers restart, a swap replays up to 512 MiB | 16 shards, both servers and the primary killed: the first write took 4.7 s after 416 MiB of wide rows, and 4.2 s after 311 MiB of narrow ones. One run each on a busy machine | A seal every 32 MiB would cost 256 shards 600 PUTs/s at 40 MB/s, by arithmetic. So shards seal that often only while their follower lags. [A middle course](run-at-size.md#changes-that-were-not-made) was modeled and rejected |
 | A page server that was down during an object storage outage replays all that it missed | A known issue's test | Only a copy of the other server's local runs could skip that WAL, and in that test the other server is dead. Not built |
 | Every shard stores every size change | 40 bytes per new page and shard | Each shard judges a page's existence by the size at the read's LSN, and can seal or branch at any record. Thinning changes both rules. Not built |
 | A dead server's replacement is listed before it is warm | From the code | It joins as the follower while the warm survivor is the owner. Each shard selects its own replacement; that was not measured |

@@ -1,9 +1,9 @@
-# A split under a bulk load blocked reads for minutes
+# A split under a bulk load blocked reads for over a minute
 
 **Found by** the first [run at size](../run-at-size.md), at 6 GB.
 
 **Symptom.** Every session failed with "no page server answered within baton.pageserver_timeout". The new shards started 2.1 GB behind the log,
-and two minutes later had replayed less than half of that from object storage.
+and replayed that from object storage at 12 MB/s.
 
 **Cause.** The tenant wrote 55 to 100 MB/s, and its owner could upload about 50 MB/s. A split waited for the upload of what had been ingested
 when it began. During that upload the writers built up the next backlog, which nothing bounds but the disk.
@@ -17,4 +17,4 @@ but each would upload those runs again.
 
 **Cost.** Writers are slower while a split drains the backlog. If uploads manage less than about 20 MB/s and writers are faster, the split waits until they slow down.
 
-**Test.** `tests/integration/storage/test_split_with_upload_backlog.py`.
+**Test.** `tests/integration/storage/test_split_with_upload_backlog.py`. Without the fix, the new shards started 1.8 GB behind; with it, 94 MiB.
