@@ -115,6 +115,9 @@ Task<> run_warming(TimelinePtr timeline) {
   // An owner's cache follows its own reads, so it needs a peer's heat map only when it attaches.
   bool has_heat_map = false;
   TimePoint refresh_time;
+  // Layers that were skipped or evicted may fit later, although the manifest does not change.
+  TimePoint repetition_time;
+  const Duration interval = std::max<Duration>(timeline->context.options.seal_interval, kRetryDelay);
   while (timeline->is_running()) {
     const uint64_t sequence = timeline->layers.get_manifest().sequence();
     const Role role = timeline->get_cache_role();
@@ -124,17 +127,23 @@ Task<> run_warming(TimelinePtr timeline) {
       // The next refresh repeats what has failed.
       (co_await download_hot_ranges(timeline)).IgnoreError();
       has_heat_map = true;
-      refresh_time = Clock::now() + std::max<Duration>(timeline->context.options.seal_interval, kRetryDelay);
+      refresh_time = Clock::now() + interval;
       continue;
     }
-    if (!timeline->is_warming) {
-      co_await timeline->changed.wait(role == Role::kFollower ? refresh_time : TimePoint::max());
+    if (role == Role::kUnassigned) {
+      co_await timeline->changed.wait();
+      continue;
+    }
+    if (!timeline->is_warming && Clock::now() < repetition_time) {
+      co_await timeline->changed.wait(role == Role::kFollower ? std::min(refresh_time, repetition_time)
+                                                              : repetition_time);
       continue;
     }
     RunList runs = timeline->layers.get_pending_runs();
     std::ranges::copy(get_current_runs(timeline->layers.get_remote_runs()), std::back_inserter(runs));
     const Status status = co_await download_runs(timeline, std::move(runs), TimePoint::max());
     log.record_result(status);
+    repetition_time = Clock::now() + interval;
     if (is_retryable(status)) {
       co_await sleep_for(kRetryDelay);
     } else {

@@ -46,6 +46,15 @@ def rewrite_items(cluster):
     cluster.query("CHECKPOINT", name=TENANT, admin=True)
 
 
+def count_cached_rows(cluster, node_id, rows):
+    """Each of `rows` has a part of a payload."""
+    content = b""
+    for path in list_cached_layers(cluster, node_id):
+        with contextlib.suppress(FileNotFoundError):
+            content += path.read_bytes()
+    return sum(payload in content for (payload,) in rows)
+
+
 def test_data_ten_times_the_disk_cache(new_cluster):
     cluster = new_cluster
     start_with_items(cluster, 80_000, node_options={"pageserver.cache_size": "8MB", "pageserver.page_cache_size": "0"})
@@ -81,14 +90,28 @@ def test_empty_follower_caches_the_hot_pages_of_data_that_exceeds_its_cache(new_
     cluster.start_node(follower_id)
     cluster.wait_until_up(follower_id)
 
-    def count_cached_rows():
-        content = b""
-        for path in list_cached_layers(cluster, follower_id):
-            with contextlib.suppress(FileNotFoundError):
-                content += path.read_bytes()
-        return sum(payload in content for (payload,) in hot_rows[::60])
+    wait_until(lambda: count_cached_rows(cluster, follower_id, hot_rows[::60]) >= 90, "the hot rows", interval=1)
 
-    wait_until(lambda: count_cached_rows() >= 90, "the hot rows on the follower's disk", interval=1)
+
+def test_warming_continues_once_a_deleted_tenant_has_freed_the_cache(new_cluster):
+    cluster = new_cluster
+    options = {"pageserver.cache_size": "48MB", "pageserver.idle_timeout": "1h", "pageserver.seal_interval": "4s"}
+    start_with_items(cluster, 15_000, node_options=options)
+    rows = cluster.query("SELECT substr(payload, 100, 16) FROM item WHERE id % 150 = 0", name=TENANT)
+    cluster.query("VACUUM ANALYZE item", name=TENANT)
+    cluster.run("tenant", "flush", TENANT)
+    # A full cache evicts the shards that its node follows first.
+    follower_id = cluster.get_tenant(TENANT)["pageservers"][1]
+    create_items(cluster, "main", 60_000)
+
+    def evict_rows():
+        update_items(cluster, "main", "id % 4 = 0")
+        return count_cached_rows(cluster, follower_id, rows) < 90
+
+    wait_until(evict_rows, "an eviction")
+    cluster.run("tenant", "delete", "main", "--purge")
+
+    wait_until(lambda: count_cached_rows(cluster, follower_id, rows) >= 90, "the evicted rows", 40, interval=1)
 
 
 def test_disk_that_fills_during_downloads_is_relieved_by_evictions(new_cluster, tmp_path):
