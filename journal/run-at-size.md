@@ -5,7 +5,7 @@ Does a tenant that grows to 100 GB of incompressible rows, and splits by itself 
 
 ## Answer
 **Every row of the tenant was right at both sizes,** after the swaps, the lost disk and the restore, and no acknowledged write was missing. At 10 GB, the branch's rows were right too, and `pg_amcheck --heapallindexed` passed.
-At 100 GB the run is incomplete: the branch had the right count of writes, but was deleted before its rows were verified, to free the caches. @AMCHECK@
+At 100 GB the run is incomplete: the branch had the right count of writes, but was deleted before its rows were verified, to free the caches. `pg_amcheck` passed on every table and index in 469 s, but `--heapallindexed` was not completed for the large table.
 
 Costs per WAL byte and per scanned page stayed within 1.5 times. **A swap took 4 times as long, and a page under the parcel load cost 1.9 times as much.**
 
@@ -20,7 +20,7 @@ The two runs are not fully alike:
 - The 100 GB tenant began with 8 shards to save time. It split by itself to 16 and 32; the 10 GB tenant from 1 to 2 and 4.
 - A page server's 10.6 GB were near the size of its memory, so many block reads were not disk reads.
 - At 100 GB, the row verification includes five minutes in which the tenant was cold, and the branch was read too.
-- At 100 GB, `pg_amcheck` checked the large table in 16 block ranges at once.
+- At 100 GB, `pg_amcheck` checked the large table in 16 block ranges at once. Its two B-trees took the longest, and were loaded with `pg_prewarm` near the end.
 
 Before the runs, six kinds of damage were planted with SQL in a small copy: a flipped payload bit, a changed address, a missing parcel, a missing event, a lost later event and a wrong later payload. The row verification reported each.
 
