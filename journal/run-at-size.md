@@ -16,7 +16,7 @@ Both runs used the same build: e4998720 with the first fix below.
 
 The two runs are not fully alike:
 
-- At 100 GB, the clients' machine lost 40 to 60% of its CPU time to its host, and some page servers up to 35%. Steal was not sampled at 10 GB. During the load the primary was swapped off that machine, and one such page server was drained.
+- At 100 GB, the clients' machine lost 40 to 60% of its CPU time to its host, and some page servers up to 35%. Steal was not sampled at 10 GB. [The comparison in three zones](three-zone-run.md) ran on seven further machines meanwhile, and may have shared their hosts. During the load the primary was swapped off that machine, and one such page server was drained.
 - The 100 GB tenant began with 8 shards to save time. It split by itself to 16 and 32; the 10 GB tenant from 1 to 2 and 4.
 - A page server's 10.6 GB were near the size of its memory, so many block reads were not disk reads.
 - At 100 GB, the row verification includes five minutes in which the tenant was cold, and the branch was read too.
