@@ -42,3 +42,5 @@ One search per system at 484fe503, on 32 cores, with 5 GB of data and trials of 
 | Peer | Not recorded | A backend died, and the server restarted | |
 
 The search stopped at 9,170/s only because its first trial had failed: p99 was no higher there than at 5,000/s. The causes of both failures are unconfirmed. The guess is that 128 clients' backends exceed a control group of 512 MB, so that the kernel kills one. A search should therefore use the default of 1,024 MB, and start well below the expected rate.
+
+[The later searches](performance-0.2.0.md#the-sustained-rate) did so.
