@@ -7,7 +7,7 @@ and the rest is from 5857dd62, whose relay threads share a burst sooner.
 | Measure | Target | Measured | Verdict |
 | --- | --- | --- | --- |
 | Sustained rate, one machine | 75,000/s | 30,500/s; 2.2 times the peer, and 1.2 in the worst pair | **Missed** |
-| The same in three zones | 2 times the peer | | Not in these runs |
+| The same in three zones | 2 times the peer | [No result](three-zone-run.md) | Not measured |
 | Worst 30 s of write p99 at the peak | Twice the best | 592 against 5.9 ms, one run | **Missed** |
 | Saturated parcels | 2 times the peer | 1.85; 151,100/s is twice the peak, but the worst run had 131,300 | **Missed** |
 | Transfers, ORM and sysbench, 16 clients | 1.2 times | 1.01, 1.03, 0.76 | **Missed** |
