@@ -112,6 +112,12 @@ TEST_F(CatalogCacheTest, ConditionalWriteNeedsCurrentRevision) {
   EXPECT_FALSE(etcd_->get("key").value());
 }
 
+TEST_F(CatalogCacheTest, KeyCountAtAFutureRevisionIsOutOfRange) {
+  start_members(1);
+  const int64_t revision = put_tenant("shop", 1);
+  EXPECT_TRUE(absl::IsOutOfRange(etcd_->count_keys(kCatalogPrefix, revision + 10).status()));
+}
+
 TEST_F(CatalogCacheTest, ConcurrentTenantChangesShareRevisionsAndLoseNoUpdate) {
   constexpr uint64_t kTenantCount = 12;
   constexpr uint64_t kThreadsPerTenant = 2;

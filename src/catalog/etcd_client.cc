@@ -192,20 +192,23 @@ struct EtcdClient::Implementation {
   StatusOr<KeyRange> read_at_revision(Json request, int64_t revision) {
     request["revision"] = revision;
     const StatusOr<Json> reply = call("kv/range", request);
-    if (is_compaction_error(reply.status())) return absl::OutOfRangeError(reply.status().message());
+    // An etcd that has lost its data has not reached the revisions that a copy of the catalog names.
+    const bool is_future = reply.status().message().find("future revision") != absl::string_view::npos;
+    if (is_future || is_compaction_error(reply.status()))
+      return absl::OutOfRangeError(reply.status().message());
     RETURN_IF_ERROR(reply.status());
     return parse_range(*reply);
   }
 
-  /// Reads all pages at `revision`, or with 0 at that of the first page.
-  StatusOr<KeyRange> read_pages(const std::string& prefix, int64_t revision) {
+  /// Reads all pages at the revision of the first.
+  StatusOr<KeyRange> read_pages(const std::string& prefix) {
     constexpr size_t kPageKeyCount = 1000;
     Json request = select_prefix(prefix);
     request["limit"] = kPageKeyCount;
-    ASSIGN_OR_RETURN(KeyRange range, read_at_revision(request, revision));
+    ASSIGN_OR_RETURN(KeyRange range, read_at_revision(request, /*revision=*/0));
     for (size_t key_count = range.entries.size(); key_count == kPageKeyCount;) {
       request["key"] = absl::Base64Escape(range.entries.back().key + '\0');
-      ASSIGN_OR_RETURN(KeyRange page, read_at_revision(request, revision != 0 ? revision : range.revision));
+      ASSIGN_OR_RETURN(KeyRange page, read_at_revision(request, range.revision));
       key_count = page.entries.size();
       std::ranges::move(page.entries, std::back_inserter(range.entries));
     }
@@ -326,18 +329,14 @@ StatusOr<std::optional<KeyValue>> EtcdClient::get(const std::string& key) {
 
 StatusOr<KeyRange> EtcdClient::get_prefix(const std::string& prefix, int64_t min_revision) {
   if (min_revision == 0) {
-    StatusOr<KeyRange> range = implementation_->read_pages(prefix, 0);
+    StatusOr<KeyRange> range = implementation_->read_pages(prefix);
     // A compaction between two pages is rare, so one repetition suffices.
-    return absl::IsOutOfRange(range.status()) ? implementation_->read_pages(prefix, 0) : std::move(range);
+    return absl::IsOutOfRange(range.status()) ? implementation_->read_pages(prefix) : std::move(range);
   }
   Json request = select_prefix(prefix);
   request["min_mod_revision"] = min_revision;
   ASSIGN_OR_RETURN(const Json reply, implementation_->call("kv/range", request));
   return parse_range(reply);
-}
-
-StatusOr<KeyRange> EtcdClient::get_prefix_at_revision(const std::string& prefix, int64_t revision) {
-  return implementation_->read_pages(prefix, revision);
 }
 
 StatusOr<size_t> EtcdClient::count_keys(const std::string& prefix, int64_t revision) {

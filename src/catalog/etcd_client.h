@@ -60,9 +60,7 @@ class EtcdClient {
   StatusOr<std::optional<KeyValue>> get(const std::string& key);
   /// Returns the keys with `prefix` that were last modified at `min_revision` or later.
   StatusOr<KeyRange> get_prefix(const std::string& prefix, int64_t min_revision = 0);
-  /// Returns the keys that had `prefix` at `revision`, or OutOfRange if that revision is compacted.
-  StatusOr<KeyRange> get_prefix_at_revision(const std::string& prefix, int64_t revision);
-  /// Returns how many keys had `prefix` at `revision`, or OutOfRange if that revision is compacted.
+  /// Returns how many keys had `prefix` at `revision`, or OutOfRange if etcd lacks that revision.
   StatusOr<size_t> count_keys(const std::string& prefix, int64_t revision);
 
   /// Returns the new revision. With `expected_revision` (0: the key does not exist), returns Aborted
