@@ -6,6 +6,7 @@
 
 #include "common/bytes.h"
 #include "common/lost_transaction.h"
+#include "compute/gateway/cpu_placement.h"
 #include "compute/gateway/repeated_reply.h"
 #include "compute/log/reply_dependency.h"
 #include "compute/log/tracked_operations.h"
@@ -40,6 +41,7 @@ size_t unread_message_bytes = 0;
 void wait_until(absl::FunctionRef<bool()> is_ready, uint32_t wait_event, void (*process_interrupts)(bool)) {
   while (!is_ready()) {
     wake_queued_backends();
+    avoid_gateway_cpu();
     ResetLatch(MyLatch);
     process_interrupts(/*blocked=*/true);
     own_backend->is_sleeping = true;

@@ -4,6 +4,7 @@
 
 #include <thread>
 
+#include "compute/gateway/cpu_placement.h"
 #include "compute/gateway/mailbox.h"
 #include "compute/log/reply_dependency.h"
 #include "compute/session/listen_channels.h"
@@ -43,6 +44,7 @@ Gateway::Gateway(Scheduler::Limits limits) : sessions_(poller_, limits), polling
 }
 
 std::span<const epoll_event> Gateway::wait_for_events() {
+  publish_gateway_cpu(now_ < polling_end_time_ + PollingPolicy::kRateWindow);
   // The mode stays kRunning, so backends make no system call to publish their replies.
   for (TimePoint now = now_; now < polling_end_time_; now = Clock::now()) {
     const std::span<const epoll_event> events = poller_.wait_for_events(Duration::zero());

@@ -156,6 +156,8 @@ struct GatewaySlot {
   /// During a drain, a backend releases its session after each transaction.
   alignas(kCacheLineBytes) std::atomic<bool> is_dispatch_paused;
   std::atomic<bool> has_exited;
+  /// One more than the CPU that backends avoid, or 0.
+  std::atomic<int> polling_cpu_number;
   /// The backends to wake. A wake-up takes about 10 us in a virtual machine, so backends share that work.
   IndexQueue wake_queue;
 };
