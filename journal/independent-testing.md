@@ -30,7 +30,7 @@ test the current one. Two are open:
 | --- | --- |
 | Another session's `session_replication_role` converted a prepared statement's literals again | 6,000 random requests of four sessions, compared with PostgreSQL and then minimized. The first guess, a failed duplicate Parse, was wrong |
 | [A restore assigned transaction ids again](bugs/restore-assigns-transaction-ids-again.md) | Looking for the siblings of the same bug in `tenant recover` |
-| **Open:** a cutover loses the last changes if the import's publication has a row filter or omits updates | 16 variants of a source and its changes between an import and its cutover |
+| A cutover lost the last changes if the import's publication had a row filter or omitted updates | 16 variants of a source and its changes between an import and its cutover |
 | **Open:** with `--map-role`, a `regrole` value of a mapped role fails every cutover | The same |
 | A restore repeated the `pg_cron` run that it was meant to undo | Reading the fix of skipped runs |
 | `cutover --back` lost the tenant's large objects | Reading: the forward direction refuses them |

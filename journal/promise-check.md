@@ -169,3 +169,20 @@ Two runs of 10 minutes with seed 7 followed, each on 4 cores that compilers shar
 
 Keepers missed the controller's timeout of 2 s throughout that run, so a lack of CPU time probably explains these. That is not proven, and nothing was changed because of them.
 The causes of the 11.9 s and the 12.2 s above remain unknown. One candidate is in `ClientConnection::limit_stall_time`: it exempts 2 s or more on a healthy link, which the rule counts.
+
+## The final check of 0.2.0
+
+`./baton check-faults --seconds 1800 --seed 7` ran once on 381c2d27, with unchanged limits. A CI run and other work shared the 32 cores, at a load average of 13 to 211 (median 65).
+**It passed, with no violation.** It had 243 faults of 57 kinds in 159 rounds and a final wipe, 5.2 million requests, 686,289 commits of registers and 185,608 of lists, in 429 terms.
+
+| Promise | What the record has |
+| --- | --- |
+| P1 | Every acknowledged commit, after 5 losses of all but a keeper majority, 3 reboots of the cluster, 15 older, 6 damaged and 5 empty keeper disks |
+| P2 | One postmaster per term, and no reply or write of an earlier term after a later one was shown |
+| P3 | No stale, uncommitted or partial read, no forbidden dependency cycle, and no step backward in 184,587 replica reads |
+| P4 | A longest write gap of 6.1 s, no success in 3 losses of the quorum, and no request beyond its limit |
+| P5 | No wrong outcome, repeated write or reused id. 641 requests got `08007` |
+| Others | 6 branches, 11 recoveries at the second site, 4 resizes and 1 interrupted API operation were right, and shards split automatically |
+
+The run does not supersede the failed ones above. Its tenants are small and together commit about 480 times a second, a tenth of the fleet's check, which was not repeated.
+It has no logical slot, clock shift or loss of unsynced writes. The later commits change the cutover's checks, the etcd client, the limit of `tenant split` and the repetition of warming.
