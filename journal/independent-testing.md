@@ -67,3 +67,13 @@ Each of the 15 fuzz targets ran for 60 s from an empty corpus. TSan, the tests o
 | The tests of the waiver, of the lock waiter's `40P01`, and of logged ParameterStatus messages | At least as strict as those that they replace |
 | `history_compaction_test.cc` | **Less strict.** The bound on a term history now holds only while uploads succeed |
 | `test_uploads_of_every_shard…` | **Less strict.** It bounds the replay only while the followers are frozen. The case that it dropped is the README's known issue of a 512 MiB replay |
+
+## The last three mechanisms
+
+A second model tested these on 0ffae7d9.
+
+| Mechanism | Attack | Result |
+| --- | --- | --- |
+| The waiver of a clean stop | 80 swaps beside a frozen agent, with keeper restarts, prepared transactions, `CREATE DATABASE` and `SET UNLOGGED` | No table was emptied. One swap was refused although the row survived |
+| Skipping trimmed WAL | Load, a divergent tail, empty page servers | No commit was lost. A restart of the skipping keeper during the partition blocked writes for over 40 s, probably because it awaits its peers |
+| The aborted lock waiter | Transactions, pipelines, savepoints and exception handlers | It never had an effect. **Open:** one that retries at a savepoint keeps its backend; PL/pgSQL's `deadlock_detected` misses the error; with `log_min_messages=fatal` it is `57014` |
