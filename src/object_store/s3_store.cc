@@ -150,10 +150,13 @@ class S3Store : public ObjectStore {
     std::string error_code;
     for (int attempt = 0; attempt < kMaxDeleteAttemptCount; ++attempt) {
       const std::string body = make_delete_body(keys);
+      // After an outage the bucket can be an older copy that needs these objects, so the caller decides
+      // again.
       const S3Request request{.method = "POST",
                               .query = {{"delete", ""}},
                               .headers = {{"content-md5", compute_content_md5(body)}},
-                              .body = body};
+                              .body = body,
+                              .is_resent_after_outage = false};
       ASSIGN_OR_RETURN(const pugi::xml_document document, fetch_document(request, "DeleteResult"));
       keys.clear();
       for (const pugi::xml_node error : document.document_element().children("Error")) {

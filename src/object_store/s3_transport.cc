@@ -82,7 +82,7 @@ StatusOr<http::Response> S3Transport::send(const S3Request& request) {
     limiter_.release_slot(response.ok() && response->status == 503 &&
                           get_error_code(*response) == "SlowDown");
     if (response.ok() && !is_transient(*response) && !signer_.adapt_to_response(*response)) return response;
-    if (Clock::now() >= deadline) {
+    if (Clock::now() >= deadline || (!response.ok() && !request.is_resent_after_outage)) {
       return response.ok() ? make_response_error(request, *response)
                            : add_context(response.status(), describe_request(request));
     }

@@ -19,6 +19,8 @@ struct S3Request {
   std::string_view body;
   /// Bytes per second; 0 is no limit.
   uint64_t max_send_rate_bytes = 0;
+  /// False makes an attempt without a response the last one.
+  bool is_resent_after_outage = true;
 };
 
 /// Bounds the requests in flight: the limit halves when S3 answers SlowDown and grows with each success.
