@@ -356,8 +356,11 @@ Status EtcdClient::remove(const std::string& key, std::optional<int64_t> expecte
   return implementation_->write(key, std::nullopt, expected_revision, std::nullopt).status();
 }
 
-Status EtcdClient::commit_writes(const std::vector<ConditionalWrite>& writes) {
+Status EtcdClient::commit_writes(const std::vector<ConditionalWrite>& writes,
+                                 const std::vector<RevisionCondition>& conditions) {
   Json transaction;
+  for (const auto& [key, expected_revision] : conditions)
+    transaction["compare"].push_back(compare_revision(key, expected_revision));
   bool changes_tenant = false;
   bool changes_catalog = false;
   for (const auto& [key, value, expected_revision] : writes) {

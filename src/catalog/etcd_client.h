@@ -47,6 +47,11 @@ struct ConditionalWrite {
   std::optional<int64_t> expected_revision;
 };
 
+struct RevisionCondition {
+  std::string key;
+  int64_t expected_revision = 0;
+};
+
 /// A client of etcd's v3 JSON gateway. Methods block, are thread-safe and try each endpoint within
 /// `timeout`; then they return Unavailable, after which a write may or may not have happened.
 class EtcdClient {
@@ -73,7 +78,8 @@ class EtcdClient {
   Status remove(const std::string& key, std::optional<int64_t> expected_revision = std::nullopt);
   /// Applies all `writes` atomically, or returns Aborted. The caller must read the keys after any error,
   /// because the conflict may be with an earlier attempt of this call.
-  Status commit_writes(const std::vector<ConditionalWrite>& writes);
+  Status commit_writes(const std::vector<ConditionalWrite>& writes,
+                       const std::vector<RevisionCondition>& conditions = {});
 
   /// Returns whether a member reports that it has no log.
   bool has_empty_member();

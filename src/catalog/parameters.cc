@@ -140,8 +140,13 @@ const Parameters& get_default_parameters() {
   return parameters;
 }
 
+Status check_parameter_name(std::string_view name) {
+  if (is_valid_name(name)) return OkStatus();
+  return make_refusal(name, "a name consists of letters, digits, '_' and '.'");
+}
+
 Status check_parameter(std::string_view name, std::string_view value) {
-  if (!is_valid_name(name)) return make_refusal(name, "a name consists of letters, digits, '_' and '.'");
+  RETURN_IF_ERROR(check_parameter_name(name));
   if (value.size() > kMaxValueLength || std::any_of(value.begin(), value.end(), absl::ascii_iscntrl)) {
     return make_refusal(
         name, fmt::format("a value has at most {} bytes and no control character", kMaxValueLength));

@@ -17,6 +17,9 @@ const Parameters& get_fixed_parameters();
 /// Baton's defaults where they differ from PostgreSQL's built-in ones. A tenant can override them.
 const Parameters& get_default_parameters();
 
+/// Checks only the syntax of `name`.
+Status check_parameter_name(std::string_view name);
+
 /// Returns InvalidArgument if a tenant must not set `name` to `value`: the parameter is fixed, belongs
 /// to the agent or would break a promise, or the text cannot be written to a configuration file.
 /// Whether PostgreSQL accepts the name and the value is not checked here.
