@@ -67,7 +67,10 @@ void evict_page(BufferDesc* descriptor) {
   const BufferTag tag = descriptor->tag;
   if (!ReadRecentBuffer(BufTagGetRelFileLocator(&tag), tag.forkNum, tag.blockNum, buffer)) return;
   LWLock* content_lock = BufferDescriptorGetContentLock(descriptor);
-  const bool is_locked = LWLockConditionalAcquire(content_lock, LW_SHARED);
+  // An earlier pin may belong to a backend that is evicting the page. A later one cannot: victims are
+  // unpinned.
+  const bool is_only_pin = BUF_STATE_GET_REFCOUNT(pg_atomic_read_u32(&descriptor->state)) == 1;
+  const bool is_locked = is_only_pin && LWLockConditionalAcquire(content_lock, LW_SHARED);
   if (is_locked) {
     FlushOneBuffer(buffer);
     LWLockRelease(content_lock);

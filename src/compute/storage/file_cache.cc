@@ -102,7 +102,7 @@ void store_page(const PageId& page, Page bytes, bool is_from_ring) {
   schedule_writeback(*slot_index, kWritebackDelaySeconds);
 }
 
-/// Only the evicting process stores the page, and its pin delays a drop or truncation of the relation.
+/// The evicting process's pin delays a drop or truncation of the relation.
 void handle_eviction(BufferDesc* buffer, bool is_from_ring) {
   if ((pg_atomic_read_u32(&buffer->state) & BM_PERMANENT) == 0) return;
   const BufferTag& tag = buffer->tag;
@@ -175,8 +175,7 @@ bool store_fetched_page(const ForkId& fork, uint32_t block, char* bytes, Lsn not
   if (write_slot(*slot_index, bytes)) {
     // The exclusive lock also excludes a replica's redo.
     const auto publish_page = [&] {
-      is_stored = !slots->has_slot(page) &&
-                  storage.shared->last_written_lsns.get_page_lsn(fork, block) <= not_modified_since;
+      is_stored = storage.shared->last_written_lsns.get_page_lsn(fork, block) <= not_modified_since;
       if (is_stored) slots->finish_write(*slot_index, content);
     };
     run_if_not_buffered(fork, block, publish_page, LW_EXCLUSIVE);
@@ -230,8 +229,8 @@ void invalidate_cached_page(const ForkId& fork, uint32_t block) {
 void invalidate_outdated_page(const ForkId& fork, uint32_t block, Lsn lsn) {
   const std::optional<SlotTable::Match> match = find_page({fork, block});
   // The pages of the other forks can change without a new LSN.
-  if (match && (fork.fork != MAIN_FORKNUM || match->content.page_lsn != lsn.value))
-    slots->invalidate_page({fork, block});
+  const bool is_current = match && fork.fork == MAIN_FORKNUM && match->content.page_lsn == lsn.value;
+  if (!is_current) invalidate_cached_page(fork, block);
 }
 
 void invalidate_cached_relation(const ForkId& fork) {

@@ -1,5 +1,6 @@
 #include "compute/storage/slot_table.h"
 
+#include <algorithm>
 #include <array>
 #include <bit>
 
@@ -15,6 +16,7 @@ constexpr auto kRelaxed = std::memory_order_relaxed;
 
 // A slot's state is a sequence lock: these flags, and above them the number of writes.
 constexpr uint32_t kLockedFlag = 1;
+/// In a locked slot: no invalidation has occurred since the write began.
 constexpr uint32_t kValidFlag = 2;
 constexpr uint32_t kReferencedFlag = 4;
 constexpr uint32_t kVersionStep = 8;
@@ -30,6 +32,10 @@ uint64_t compute_hash(const PageId& page) { return page.fork.compute_hash(page.b
 
 /// A bucket's entry is 0, or a fingerprint of the page above the slot's index.
 uint64_t make_entry(uint64_t hash, uint32_t slot_index) { return (hash >> 32 | 1) << 32 | slot_index; }
+
+bool has_fingerprint(uint64_t entry, uint64_t hash) {
+  return entry == make_entry(hash, static_cast<uint32_t>(entry));
+}
 
 }  // namespace
 
@@ -85,7 +91,7 @@ struct SlotTable::Slot {
   /// `seen_state` is unlocked.
   bool try_lock(uint32_t seen_state) {
     const bool is_locked = update_state(
-        seen_state, [](uint32_t current) { return ((current + kVersionStep) & ~kValidFlag) | kLockedFlag; });
+        seen_state, [](uint32_t current) { return (current + kVersionStep) | kValidFlag | kLockedFlag; });
     std::atomic_thread_fence(std::memory_order_release);
     return is_locked;
   }
@@ -110,8 +116,8 @@ std::optional<SlotTable::Match> SlotTable::find_slot(const PageId& page) const {
   const uint64_t hash = compute_hash(page);
   for (const std::atomic<uint64_t>& way : get_bucket(hash).entries) {
     const uint64_t entry = way.load();
+    if (!has_fingerprint(entry, hash)) continue;
     const auto slot_index = static_cast<uint32_t>(entry);
-    if (entry != make_entry(hash, slot_index)) continue;
     const Slot& slot = slots_[slot_index];
     const uint32_t state = slot.state.load();
     if ((state & kLockedFlag) != 0 || slot.load_page() != page) continue;
@@ -135,9 +141,13 @@ bool SlotTable::confirm_read(const Match& match) {
 }
 
 void SlotTable::invalidate_page(const PageId& page) {
-  // A locked slot is about to hold another page, or this page's current content.
-  if (const std::optional<Match> match = find_page(page))
-    slots_[match->slot_index].update_state(match->state, [](uint32_t state) { return state & ~kValidFlag; });
+  if (!header_->has_entries) return;
+  // A locked slot's page cannot be compared. An equal fingerprint of another page costs that page a miss.
+  const uint64_t hash = compute_hash(page);
+  for (const std::atomic<uint64_t>& way : get_bucket(hash).entries) {
+    const uint64_t entry = way.load();
+    if (has_fingerprint(entry, hash)) slots_[static_cast<uint32_t>(entry)].state &= ~kValidFlag;
+  }
 }
 
 std::optional<uint32_t> SlotTable::begin_rewrite(const PageId& page) {
@@ -195,8 +205,13 @@ std::optional<uint32_t> SlotTable::begin_insertion(const PageId& page, bool may_
   // Only the holder of a slot's lock adds an entry for it, so a displaced page never becomes visible again.
   const uint64_t hash = compute_hash(page);
   const uint64_t entry = make_entry(hash, *index);
-  if (!get_bucket(hash).replace_entry(0, entry)) get_bucket(hash).entries[*index % kWayCount] = entry;
-  return index;
+  Bucket& bucket = get_bucket(hash);
+  if (!bucket.replace_entry(0, entry)) bucket.entries[*index % kWayCount] = entry;
+  // Each insertion adds its entry before this search, so of two concurrent ones at least one finds the other.
+  const auto is_duplicate = [&](uint64_t other) { return other != entry && has_fingerprint(other, hash); };
+  if (std::ranges::none_of(bucket.entries, is_duplicate)) return index;
+  cancel_write(*index);
+  return std::nullopt;
 }
 
 void SlotTable::finish_write(uint32_t slot_index, std::optional<Content> content) {
@@ -206,7 +221,7 @@ void SlotTable::finish_write(uint32_t slot_index, std::optional<Content> content
     slot.generation.store(content->generation, kRelaxed);
     slot.checksum.store(content->checksum, kRelaxed);
   }
-  slot.state.fetch_xor(kLockedFlag | (content ? kValidFlag : 0));
+  slot.state &= ~(kLockedFlag | (content ? 0 : kValidFlag));
 }
 
 uint32_t SlotTable::get_used_count() const { return header_->used_count; }

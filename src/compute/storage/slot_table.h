@@ -20,8 +20,8 @@ struct PageId {
 /// preempted during its file I/O delays no other. New pages take slots in ascending order, with a second
 /// chance for pages that were used again, so their writes are nearly sequential.
 ///
-/// The caller guarantees that at most one process writes a given page at a time, and that a page's content
-/// does not change during that write. Different pages, and writes that are canceled, need no coordination.
+/// Invariant, for any interleaving of calls: at most one slot that a lookup can reach is valid or being
+/// written for a given page, and invalidate_page discards every write of the page that has begun.
 class SlotTable {
  public:
   /// What the writer knew about the bytes in a slot.
@@ -50,13 +50,12 @@ class SlotTable {
 
   /// Locks the slot that `page` already has, valid or not.
   std::optional<uint32_t> begin_rewrite(const PageId& page);
-  /// Locks another page's slot or, if `may_grow`, an unused one, for a page that has none.
+  /// Locks another page's slot or, if `may_grow`, an unused one, for `page`. Fails if it has a slot, also a
+  /// locked or invalid one. Concurrent insertions of one page may all fail.
   std::optional<uint32_t> begin_insertion(const PageId& page, bool may_grow);
   /// Unlocks the slot, and leaves it without a page.
   void cancel_write(uint32_t slot_index);
-  /// Returns whether `page` has an unlocked slot, valid or not.
-  [[nodiscard]] bool has_slot(const PageId& page) const { return find_slot(page).has_value(); }
-  /// Unlocks the slot. Without `content` the write has failed.
+  /// Unlocks the slot. It stays invalid without `content`, or if its page was invalidated during the write.
   void finish_write(uint32_t slot_index, std::optional<Content> content);
 
   /// The slots from this index on are unused.

@@ -124,6 +124,73 @@ TEST(SlotTableTest, InvalidatesPageThatWasBeingWrittenDuringShrinkToZero) {
   EXPECT_FALSE(test.read_page(1));
 }
 
+TEST(SlotTableTest, RefusesSecondSlotForPage) {
+  TestTable test(10);
+  ASSERT_EQ(test.table.begin_insertion(make_page(0), true), 0U);
+  EXPECT_EQ(test.insert_page(0), std::nullopt);
+
+  test.table.finish_write(0, SlotTable::Content());
+  EXPECT_EQ(test.insert_page(0), std::nullopt);
+  EXPECT_TRUE(test.read_page(0));
+
+  test.table.invalidate_page(make_page(0));
+  EXPECT_EQ(test.insert_page(0), std::nullopt);
+  EXPECT_FALSE(test.read_page(0));
+}
+
+TEST(SlotTableTest, InvalidationDiscardsWriteInProgress) {
+  TestTable test(10);
+  ASSERT_EQ(test.table.begin_insertion(make_page(0), true), 0U);
+  test.table.invalidate_page(make_page(0));
+  test.table.finish_write(0, SlotTable::Content());
+  EXPECT_FALSE(test.read_page(0));
+
+  ASSERT_EQ(test.table.begin_rewrite(make_page(0)), 0U);
+  test.table.invalidate_page(make_page(0));
+  test.table.finish_write(0, SlotTable::Content());
+  EXPECT_FALSE(test.read_page(0));
+
+  ASSERT_EQ(test.table.begin_rewrite(make_page(0)), 0U);
+  test.table.finish_write(0, SlotTable::Content());
+  EXPECT_TRUE(test.read_page(0));
+}
+
+TEST(SlotTableTest, UncoordinatedWritersLeaveNoOutdatedVersion) {
+  constexpr uint32_t kThreadCount = 4;
+  constexpr uint32_t kPageCount = 12;
+  TestTable test(8);
+  std::array<std::atomic<uint64_t>, kPageCount> versions = {};
+  std::array<std::atomic<uint64_t>, kPageCount> invalidated_versions = {};
+  std::atomic<uint64_t> hit_count = 0;
+  const auto use_pages = [&](uint32_t thread_index) {
+    std::mt19937 random(thread_index);
+    for (int step = 0; step < 200'000; ++step) {
+      const PageId page = make_page(random() % kPageCount);
+      const uint64_t min_version = invalidated_versions[page.block];
+      if (const auto match = test.table.find_page(page)) {
+        ASSERT_GE(match->content.page_lsn, min_version);
+        ++hit_count;
+      }
+      if (random() % 4 == 0) {
+        const uint64_t version = ++versions[page.block];
+        test.table.invalidate_page(page);
+        invalidated_versions[page.block] = version;
+      }
+      if (thread_index == 0 && step % 64 == 0) test.table.shrink_to(test.table.get_used_count() / 2);
+      std::optional<uint32_t> slot_index = test.table.begin_rewrite(page);
+      if (!slot_index) slot_index = test.table.begin_insertion(page, true);
+      if (slot_index) test.table.finish_write(*slot_index, SlotTable::Content{versions[page.block]});
+    }
+  };
+
+  std::vector<std::jthread> threads;
+  threads.reserve(kThreadCount);
+  for (uint32_t index = 0; index < kThreadCount; ++index) threads.emplace_back(use_pages, index);
+  threads.clear();
+
+  EXPECT_GT(hit_count, 10'000U);
+}
+
 TEST(SlotTableTest, ConcurrentProcessesReadOnlyCurrentVersions) {
   constexpr uint32_t kThreadCount = 4;
   constexpr uint32_t kPagesPerThread = 12;
