@@ -1,5 +1,5 @@
 cmake_minimum_required(VERSION 3.25)
-project(baton VERSION 0.2.0 LANGUAGES CXX)
+project(baton VERSION 0.2.1 LANGUAGES CXX)
 # The highest cluster feature level that this version knows; see src/common/version.h.
 set(BATON_FEATURE_LEVEL 2)
 

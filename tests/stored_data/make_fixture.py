@@ -1,15 +1,18 @@
 """Stores a small cluster of the current version, with queries and their results, as VERSION.tar.xz."""
 
+import contextlib
 import json
 import os
 import sys
 import tempfile
+from datetime import datetime, timezone
 from pathlib import Path
 
 from support.addresses import ETCD_PORT_OFFSET
 from support.cluster import BATON, Cluster, run_program
 from support.control_plane import make_s3_client
 from support.page_store import list_objects
+from support.second_bucket import SecondBucket
 from support.waiting import wait_until
 
 FIXTURE_DIRECTORY = Path(__file__).resolve().parent
@@ -129,6 +132,47 @@ def create_suspended_tenant(cluster):
     return checks
 
 
+@contextlib.contextmanager
+def run_second_bucket():
+    with tempfile.TemporaryDirectory(prefix="baton-fixture-") as parent_directory:
+        bucket = SecondBucket(Path(parent_directory) / "bucket")
+        try:
+            bucket.start()
+            bucket.settings_path.write_text(f'passphrase = "{SECRET}"\n{bucket.settings_path.read_text()}')
+            yield bucket
+        finally:
+            bucket.destroy()
+
+
+def store_backup(cluster, names):
+    """Stores the objects of a continuous backup below second-bucket/, and returns the checks of `names` in it."""
+
+    def has_all_commits():
+        entries = bucket.read_report(cluster, "verify")["timelines"]
+        return all(
+            datetime.fromisoformat(entry["complete_until"]) > commit_time
+            for entry in entries
+            if entry["name"] in names and entry["state"] == "active"
+        )
+
+    with run_second_bucket() as bucket:
+        bucket.run_backup(cluster, "create", "--continuous")
+        # Only WAL batches have these commits.
+        for name in names:
+            write_round(cluster, name, 6)
+        commit_time = datetime.now(timezone.utc)
+        wait_until(has_all_commits, "the copy of the last commits", interval=1)
+        checks = {name: record_checks(cluster, name) for name in names}
+        cluster.run("backup", "stop")
+        client, keys = make_s3_client(bucket), list(list_objects(bucket, "baton-backup/"))
+        assert any("/batches/" in key for key in keys), keys
+        for key in keys:
+            path = cluster.directory / "second-bucket" / key
+            path.parent.mkdir(parents=True, exist_ok=True)
+            path.write_bytes(client.get_object(Bucket="baton", Key=key)["Body"].read())
+    return checks
+
+
 def fill_cluster(cluster):
     """Returns the content of expected.json."""
     cluster.run("tenant", "set", "main", TENANT_OPTIONS[0], "max_prepared_transactions=2")
@@ -155,6 +199,7 @@ def fill_cluster(cluster):
     create_subscription(cluster)
     suspended_checks = create_suspended_tenant(cluster)
     names += ("restored",)
+    backup_checks = store_backup(cluster, names)
     wait_for_catalog_backup(cluster)
     for pattern in ("/wal/", "/shard-0-2/layer-", "/shard-1-2/layer-", "/shard-1-2/manifest", "/family/"):
         assert any(pattern in key for key in list_objects(cluster)), pattern
@@ -171,6 +216,7 @@ def fill_cluster(cluster):
         "history": history,
         "retained_checks": {"restored": replaced_checks, "deleted": deleted_checks},
         "suspended_checks": suspended_checks,
+        "backup_checks": backup_checks,
         "slot_changes": ["table public.scan: INSERT: id[integer]:2"],
     }
 

@@ -6,14 +6,18 @@ import shutil
 import socket
 import time
 import tomllib
+from pathlib import Path
+from urllib.parse import urlsplit
 
 import pytest
 
-from stored_data.make_fixture import FIXTURE_DIRECTORY, get_fixture_path, make_fixture
+from stored_data.make_fixture import FIXTURE_DIRECTORY, get_fixture_path, make_fixture, run_second_bucket
 from support.addresses import ETCD_PORT_OFFSET, lock_host
 from support.cluster import REPOSITORY, run_program
+from support.control_plane import make_s3_client
 from support.node_options import spawn_node
 from support.processes import kill_trees
+from support.second_bucket import start_empty_site
 from support.waiting import wait_until
 
 FIXTURE_PATHS = sorted(FIXTURE_DIRECTORY.glob("*.tar.xz"))
@@ -174,6 +178,33 @@ def test_stored_cluster_opens(new_cluster, fixture_path, is_catalog_lost):
 @pytest.mark.parametrize("fixture_path", sorted(FIXTURE_DIRECTORY.glob("0.1.0*.tar.xz")), ids=lambda path: path.name)
 def test_interrupted_upgrade_can_be_repeated(new_cluster, fixture_path):
     open_fixture(new_cluster, fixture_path, [start_keeper_beside_earlier_etcd, interrupt_first_start])
+
+
+@pytest.mark.parametrize(
+    "fixture_path", [path for path in FIXTURE_PATHS if not path.name.startswith("0.1.0")], ids=lambda path: path.name
+)
+def test_stored_backup_is_restored(new_cluster, fixture_path, tmp_path):
+    cluster, directory = new_cluster, tmp_path / "second-bucket"
+    members = ["./expected.json", "./second-bucket"]
+    run_program("tar", "--extract", "--no-same-owner", "--file", fixture_path, "--directory", tmp_path, *members)
+    expected = json.loads((tmp_path / "expected.json").read_text())
+    with run_second_bucket() as bucket:
+        client = make_s3_client(bucket)
+        for path in filter(Path.is_file, directory.rglob("*")):
+            client.put_object(Bucket="baton", Key=str(path.relative_to(directory)), Body=path.read_bytes())
+        start_empty_site(cluster)
+        bucket.run_backup(cluster, "verify")
+        bucket.run_backup(cluster, "restore", "--accept-data-loss")
+
+    for name, checks in expected["backup_checks"].items():
+        assert urlsplit(cluster.get_url(name)).password == urlsplit(expected["tenants"][name]["url"]).password
+        cluster.run("tenant", "set", name, "--reset", "baton.data_lost_after")
+        check_tenant(cluster, name, checks)
+    cluster.run("tenant", "undelete", "deleted")
+    cluster.run("tenant", "branch", "main", "history", "--at", expected["history"]["lsn"])
+    cluster.run("tenant", "set", "history", "--reset", "baton.data_lost_after")
+    check_tenant(cluster, "deleted", expected["retained_checks"]["deleted"])
+    check_tenant(cluster, "history", expected["history"]["checks"])
 
 
 def test_released_version_has_a_fixture():
