@@ -5,13 +5,13 @@
 #include <set>
 
 #include "backup/bucket.h"
+#include "backup/lineage.h"
 
 // The index is the only object that is ever replaced. It names everything that a restoration reads.
 
 namespace baton::backup {
 
 /// By timeline.
-using Records = std::map<uint64_t, proto::TenantRecord>;
 using Copies = std::map<uint64_t, proto::TimelineCopy>;
 /// Returns whether the retention of a deleted tenant has ended.
 using ExpiryPredicate = std::function<bool(const proto::TenantRecord&)>;

@@ -72,7 +72,7 @@ StatusOr<TimelineId> FamilyCheck::find_family(const TenantRecord& tenant) {
   }
   const ShardKey key{TimelineId(tenant.timeline()), {0, static_cast<uint32_t>(tenant.shards_size())}};
   const StatusOr<StoredManifest> stored = read_manifest_or_header(*context_.objects, to_string(key));
-  if (absl::IsNotFound(stored.status())) return TimelineId();
+  if (absl::IsNotFound(stored.status())) return TimelineId(tenant.history_end().family());
   RETURN_IF_ERROR(stored.status());
   const std::lock_guard lock(mutex_);
   return families_[tenant.timeline()] = TimelineId(stored->manifest.family());

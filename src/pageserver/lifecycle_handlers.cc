@@ -1,4 +1,5 @@
 #include "log_client/wal_archive.h"
+#include "pageserver/backup/sweep_guard.h"
 #include "pageserver/family_check.h"
 #include "pageserver/read_handlers.h"
 #include "pageserver/remote/branch.h"
@@ -77,16 +78,23 @@ class LifecycleHandlers {
   Task<StatusOr<proto::DeleteTimelineReply>> delete_timeline(proto::DeleteTimelineRequest request) {
     const TimelineId timeline(request.timeline());
     const TimelineId family(request.family());
-    co_return co_await context_.upload_pool.run(timeline, [&]() -> StatusOr<proto::DeleteTimelineReply> {
+    proto::DeleteTimelineReply reply;
+    const auto delete_objects = [&]() -> Status {
       ASSIGN_OR_RETURN(const TimelineId unrecorded_family,
                        sweep_timeline(*context_.objects, timeline, family,
                                       [&] { return family_check_.check_members(family); }));
-      if (unrecorded_family == TimelineId())
-        RETURN_IF_ERROR(log_client::WalArchive(context_.objects, timeline).remove_below(Lsn(UINT64_MAX)));
-      proto::DeleteTimelineReply reply;
       reply.set_unrecorded_family(unrecorded_family.value);
-      return reply;
-    });
+      if (unrecorded_family != TimelineId()) return OkStatus();
+      RETURN_IF_ERROR(log_client::WalArchive(context_.objects, timeline).remove_below(Lsn(UINT64_MAX)));
+      ASSIGN_OR_RETURN(const auto tails, context_.objects->list(fmt::format("{}/tail/", timeline)));
+      for (const object_store::ObjectInfo& tail : tails)
+        RETURN_IF_ERROR(context_.objects->remove({tail.key}));
+      return OkStatus();
+    };
+    CO_RETURN_IF_ERROR(co_await context_.upload_pool.run(
+        timeline, [&] { return sweep_guard_.run_sweep(timeline, family, delete_objects); }));
+    reply.set_has_deleted_tails(reply.unrecorded_family() == 0);
+    co_return reply;
   }
 
   Task<StatusOr<proto::FailingShards>> list_failing_shards(proto::ListFailingShardsRequest) {
@@ -185,6 +193,7 @@ class LifecycleHandlers {
   Registry& registry_;
   TenantTemplate& template_;
   FamilyCheck family_check_{context_};
+  SweepGuard sweep_guard_{context_};
 };
 
 }  // namespace

@@ -19,6 +19,7 @@
 namespace baton::controller {
 namespace {
 
+using backup::is_being_adopted;
 using proto::RestoreObjectsRequest;
 using proto::TenantRecord;
 
@@ -36,10 +37,6 @@ struct Adoption {
   bool is_undeleted = false;
   Status status;
 };
-
-bool is_being_adopted(const TenantRecord& record) {
-  return record.history_end().time_us() > get_unix_time_us() + 3'600'000'000;
-}
 
 /// Returns the timelines that this cluster has finished restoring, or has had in another way.
 std::set<uint64_t> list_present_timelines(const proto::CatalogSnapshot& catalog) {
@@ -272,6 +269,7 @@ class Restoration {
     request.set_name(adoption->record.name());
     request.set_is_undeletion(true);
     request.set_deleted_tenant_id(catalog::get_tenant_id(adoption->record).value);
+    request.set_restored_timeline(adoption->record.timeline());
     CO_ASSIGN_OR_RETURN(const TenantRecord tenant, co_await create_tenant(&cluster_, request));
     if (!catalog::preloads_library(tenant, "pg_cron")) co_return OkStatus();
     // Scheduled jobs must not wait for the first client.

@@ -1,5 +1,6 @@
 #include "controller/tenant/deleted_tenants.h"
 
+#include "backup/lineage.h"
 #include "controller/tenant/timeline_archival.h"
 
 namespace baton::controller {
@@ -22,6 +23,16 @@ std::optional<TenantId> find_tenant_at_time(const std::vector<DeletionState>& st
   return latest == nullptr ? std::nullopt : std::optional(get_tenant_id(*latest));
 }
 
+/// Only a restoration knows whether all timelines of the tenant are stored, and which one is the last.
+Status check_restored_timeline(const proto::CreateTenantRequest& request, const TenantRecord& selected) {
+  if (!request.has_restored_timeline()) return backup::check_is_not_being_adopted(selected);
+  if (request.restored_timeline() == selected.timeline()) return OkStatus();
+  return make_error(StatusCode::kFailedPrecondition,
+                    "the last timeline of tenant {:?} is {} in this cluster, and {} in the backup",
+                    selected.name(), TimelineId(selected.timeline()),
+                    TimelineId(request.restored_timeline()));
+}
+
 }  // namespace
 
 Task<StatusOr<TenantRecord>> find_deleted_tenant(Cluster* cluster, proto::CreateTenantRequest request,
@@ -38,9 +49,11 @@ Task<StatusOr<TenantRecord>> find_deleted_tenant(Cluster* cluster, proto::Create
     id = find_tenant_at_time(states, tenants, request.source_time_us());
   }
   std::erase_if(tenants, [&](const TenantRecord& record) { return id && get_tenant_id(record) != *id; });
-  if (!tenants.empty()) co_return tenants.back();
-  co_return make_error(StatusCode::kNotFound, "no deleted tenant {:?}{} is within its retention",
-                       request.name(), id ? fmt::format(" with id {}", *id) : "");
+  if (tenants.empty())
+    co_return make_error(StatusCode::kNotFound, "no deleted tenant {:?}{} is within its retention",
+                         request.name(), id ? fmt::format(" with id {}", *id) : "");
+  CO_RETURN_IF_ERROR(check_restored_timeline(request, tenants.back()));
+  co_return tenants.back();
 }
 
 Task<Status> mark_name_reused(Cluster* cluster, const std::vector<DeletionState>* states,

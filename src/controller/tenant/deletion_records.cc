@@ -58,8 +58,12 @@ Task<StatusOr<std::vector<TenantRecord>>> list_retained_records(Cluster* cluster
 }
 
 Task<Status> end_retention(Cluster* cluster, TenantRecord tenant) {
-  const auto result = co_await modify_deletion(cluster, tenant, [](std::optional<Deletion>& current) {
-    if (current) mark_purged(*current);
+  const auto result = co_await modify_deletion(cluster, tenant, [&](std::optional<Deletion>& current) {
+    if (!current) return OkStatus();
+    if (current->tenant().history_end().time_us() > tenant.history_end().time_us() ||
+        current->tenant().retained_until_us() > tenant.retained_until_us())
+      return absl::AbortedError("the history's expiry was postponed");
+    mark_purged(*current);
     return OkStatus();
   });
   co_return result.status();

@@ -30,6 +30,7 @@ Task<StatusOr<std::vector<proto::TenantRecord>>> list_retained_records(Cluster* 
                                                                        proto::TenantRecord tenant);
 
 /// Stores state PURGED for `tenant`'s timeline. If a deletion ended it, its former timelines expire too.
+/// Returns Aborted if a restoration or a backup has postponed its expiry since `tenant` was read.
 Task<Status> end_retention(Cluster* cluster, proto::TenantRecord tenant);
 
 }  // namespace baton::controller

@@ -1,5 +1,6 @@
 #include "controller/tenant/retention.h"
 
+#include "backup/lineage.h"
 #include "consensus/quorum.h"
 
 namespace baton::controller {
@@ -84,11 +85,13 @@ std::vector<DeletionState> assess_retention(std::vector<Deletion> deletions,
   std::vector<DeletionState> states;
   for (Deletion& deletion : deletions) {
     const TenantRecord& record = deletion.tenant();
-    const uint64_t retention_seconds =
-        retentions_seconds.try_emplace(record.timeline(), get_retention_seconds(record, time_us))
-            .first->second;
+    const auto [retention, is_last] =
+        retentions_seconds.try_emplace(record.timeline(), get_retention_seconds(record, time_us));
     const std::chrono::microseconds age(std::max<int64_t>(time_us - record.history_end().time_us(), 0));
-    const bool is_retained = record.has_history_end() && std::cmp_less(age / 1s, retention_seconds);
+    const bool is_held =
+        is_last && record.state() == TenantRecord::DELETING && time_us < record.retained_until_us();
+    const bool is_retained =
+        record.has_history_end() && std::cmp_less(is_held ? 0 : age / 1s, retention->second);
     states.push_back({std::move(deletion), is_retained});
   }
   return states;
@@ -97,8 +100,12 @@ std::vector<DeletionState> assess_retention(std::vector<Deletion> deletions,
 std::vector<TenantRecord> select_deleted_tenants(const std::vector<DeletionState>& states) {
   std::map<TenantId, const DeletionState*> last_states;
   for (const DeletionState& state : states) {
-    if (is_deleted_tenant(state.deletion.tenant()) || state.is_retained)
-      last_states[get_tenant_id(state.deletion.tenant())] = &state;
+    const TenantRecord& record = state.deletion.tenant();
+    if (!is_deleted_tenant(record) && !state.is_retained) continue;
+    const DeletionState*& last = last_states[get_tenant_id(record)];
+    if (last == nullptr || !record.has_history_end() ||
+        backup::is_later_history(record, last->deletion.tenant()))
+      last = &state;
   }
   std::vector<TenantRecord> tenants;
   for (const auto& [id, state] : last_states) {

@@ -97,6 +97,7 @@ Task<Status> plan_record(Cluster* cluster, proto::CreateTenantRequest request, s
     // A tenant from a backup can be protected.
     tenant.set_is_protected(creation.source->is_protected());
     tenant.set_restored_lsn(creation.source->restored_lsn());
+    *tenant.mutable_restored_end_lsns() = creation.source->restored_end_lsns();
     *tenant.mutable_former_timelines() = creation.source->former_timelines();
     tenant.add_former_timelines(creation.source->timeline());
     *tenant.mutable_parent_timelines() = creation.source->parent_timelines();

@@ -33,7 +33,9 @@ Task<NodeIds> delete_logs(Cluster* cluster, Deletion deletion) {
 /// Removes `keeper_ids` from the pending keepers, and the deletion itself once nothing remains.
 Task<Status> store_progress(Cluster* cluster, TenantRecord tenant, NodeIds keeper_ids, bool has_objects) {
   const auto result = co_await modify_deletion(cluster, tenant, [&](std::optional<Deletion>& current) {
-    if (!current) return OkStatus();
+    // A restoration may have stored the timeline again since its purge.
+    if (!current || (!has_objects && catalog::get_timeline_state(*current) != proto::TIMELINE_PURGED))
+      return OkStatus();
     auto& pending_ids = *current->mutable_pending_keepers();
     const auto removed_ids = std::ranges::remove_if(
         pending_ids, [&](const std::string& id) { return std::ranges::count(keeper_ids, id) > 0; });

@@ -39,6 +39,7 @@ Task<Status> delete_objects(Cluster* cluster, Tombstone* tombstone, proto::Tenan
     request.set_family(tombstone->family());
     CO_ASSIGN_OR_RETURN(const auto reply, co_await cluster->call_any_pageserver<proto::DeleteTimelineReply>(
                                               tenant, request, kDeleteTimelineTimeout));
+    if (reply.has_deleted_tails()) co_return OkStatus();
     if (reply.unrecorded_family() == 0) co_return co_await delete_tail_objects(cluster, timeline);
     CO_ASSIGN_OR_RETURN(*tombstone, co_await store_tombstone(cluster, timeline, reply.unrecorded_family()));
   }
