@@ -125,6 +125,7 @@ Status copy_final_state(const ImportStream& stream, const WriteBlock& block, Sch
   RETURN_IF_ERROR(copy_sequences(stream, "true"));
   RETURN_IF_ERROR(adapt_jobs(stream.source_database, stream.tenant_url, role_map));
   RETURN_IF_ERROR(refresh_views(stream));
+  RETURN_IF_ERROR(block.check_no_open_transactions());
   return check_no_later_commits(stream, applied_lsn, Clock::now() + timeout);
 }
 
@@ -177,12 +178,15 @@ Status copy_state_back(const ImportStream& stream, const WriteBlock& block, Dura
   RETURN_IF_ERROR(block.begin(deadline));
   RETURN_IF_ERROR(check_no_subscriptions(stream.source_database));
   RETURN_IF_ERROR(check_all_data_is_published(stream));
+  ASSIGN_OR_RETURN(const ChangeMonitor monitor, ChangeMonitor::create(stream, timeout));
   RETURN_IF_ERROR(stream.wait_for_commits(deadline));
   RETURN_IF_ERROR(copy_sequences(stream, kIsNoExtensionMember));
   ASSIGN_OR_RETURN(const std::string view_names, read_populated_views(stream.source_database));
   RETURN_IF_ERROR(clear_unpopulated_views(stream.source_database, stream.tenant_url));
   RETURN_IF_ERROR(refresh_materialized_views(stream.tenant_url, view_names));
-  return compare_idle_tables(stream, /*includes_all_tables=*/true);
+  RETURN_IF_ERROR(compare_idle_tables(stream, /*includes_all_tables=*/true));
+  RETURN_IF_ERROR(block.check_no_open_transactions());
+  return monitor.check_no_changes();
 }
 
 Status return_to_source(const ImportStream& import_stream, const std::string& tenant_name, Duration timeout) {

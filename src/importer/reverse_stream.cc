@@ -68,4 +68,37 @@ Status ReverseStream::drop_objects() const {
   return stream_.drop_slot();
 }
 
+StatusOr<ChangeMonitor> ChangeMonitor::create(const ImportStream& stream, Duration timeout) {
+  ChangeMonitor monitor;
+  monitor.slot_name_ = "baton_changes_" + encode_hex(generate_random_bytes(6));
+  monitor.publication_name_ = stream.slot_name;
+  ASSIGN_OR_RETURN(monitor.session_, stream.source_database.open_session());
+  RETURN_IF_ERROR(
+      run_statement(monitor.session_.get(),
+                    fmt::format("SET lock_timeout = {}; {}", to_milliseconds(timeout), kNoTimeoutsQuery))
+          .status());
+  RETURN_IF_ERROR(add_context(
+      run_statement(monitor.session_.get(), "SELECT pg_create_logical_replication_slot($1, 'pgoutput', true)",
+                    {monitor.slot_name_})
+          .status(),
+      "cannot create a temporary slot in the tenant"));
+  return monitor;
+}
+
+Status ChangeMonitor::check_no_changes() const {
+  // A slot reads only flushed WAL, and this commit flushes the asynchronous ones.
+  RETURN_IF_ERROR(run_statement(session_.get(),
+                                "SELECT pg_logical_emit_message(true, 'baton', ''::text); "
+                                "SET LOCAL synchronous_commit = on")
+                      .status());
+  ASSIGN_OR_RETURN(const std::string lsn, run_query(session_.get(), R"(
+    SELECT max(lsn) FROM pg_logical_slot_peek_binary_changes($1, NULL, 1, 'proto_version', '1', 'publication_names', $2))",
+                                                    {slot_name_, publication_name_}));
+  if (lsn.empty()) return OkStatus();
+  return make_error(StatusCode::kFailedPrecondition,
+                    "the tenant still commits changes, such as at LSN {}: stop the superuser session or "
+                    "background worker that writes to it",
+                    lsn);
+}
+
 }  // namespace baton::importer

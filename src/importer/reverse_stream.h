@@ -30,4 +30,20 @@ class ReverseStream {
   ImportStream stream_;
 };
 
+/// Detects the tenant's commits during `cutover --back`. It uses a temporary slot of the tenant, because only
+/// a superuser could read which commit the source has applied last.
+class ChangeMonitor {
+ public:
+  /// `stream` is that of a ReverseStream. `timeout` limits the wait for each open transaction.
+  static StatusOr<ChangeMonitor> create(const ImportStream& stream, Duration timeout);
+
+  /// Fails if a transaction has changed a published table since `create`.
+  [[nodiscard]] Status check_no_changes() const;
+
+ private:
+  Session session_;
+  std::string slot_name_;
+  std::string publication_name_;
+};
+
 }  // namespace baton::importer

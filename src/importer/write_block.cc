@@ -53,14 +53,23 @@ constexpr std::string_view kCheckIsClosed = R"(
     RAISE 'another cutover or a user has changed the settings of the source';
   END IF;)";
 
-/// The other clients of the database. $1 has the reserved process ids. A role without pg_read_all_stats sees
-/// neither the type nor the start of another role's session.
-constexpr std::string_view kClientSessions = R"(
-  SELECT pid, usesysid, usename, backend_start,
+/// The other clients and background workers of the database. $1 has the reserved process ids. A role without
+/// pg_read_all_stats does not see the type of another role's process. A WAL sender accepts SQL until it
+/// streams.
+constexpr std::string_view kOtherSessions = R"(
+  SELECT pid, usesysid, usename, backend_type,
     coalesce(rolsuper, false) AND NOT current_setting('is_superuser')::bool AS is_protected
   FROM pg_stat_activity LEFT JOIN pg_roles ON usesysid = pg_roles.oid
-  WHERE datname = current_database() AND usesysid NOTNULL AND coalesce(backend_type, 'client backend') = 'client backend'
-    AND pid NOT IN (SELECT pid FROM pg_stat_replication) AND pid <> ALL ($1::int[] || pg_backend_pid()))";
+  WHERE datname = current_database() AND usesysid NOTNULL AND pid <> ALL ($1::int[] || pg_backend_pid())
+    AND pid NOT IN (SELECT pid FROM pg_stat_replication JOIN pg_replication_slots ON pid = active_pid))";
+
+/// A backend holds this lock from before it reads the database's settings until pg_stat_activity lists it.
+constexpr std::string_view kStartupLocks = R"(
+  SELECT pid, virtualtransaction FROM pg_locks JOIN pg_database d ON (classid, objid) = (d.tableoid, d.oid)
+  WHERE locktype = 'object' AND mode = 'RowExclusiveLock' AND datname = current_database())";
+
+/// Suffices for the transactions of a monitoring session.
+constexpr Duration kOpenTransactionTimeout = 3s;
 
 constexpr std::string_view kUndo = R"(
   IF state.owner <> cutover_id THEN RAISE 'another cutover is running, or has copied all data'; END IF;
@@ -68,6 +77,17 @@ constexpr std::string_view kUndo = R"(
 
 constexpr std::string_view kRemoveRecord =
     "EXECUTE format('ALTER DATABASE %I RESET baton_import.cutover', state.datname);";
+
+/// Repeats `query` until its result is empty. After `deadline`, fails with `problem` and that result.
+Status wait_for_empty_result(const SourceDatabase& source_database, const std::string& query,
+                             const std::vector<std::string>& parameters, TimePoint deadline,
+                             std::string_view problem) {
+  for (;; std::this_thread::sleep_for(20ms)) {
+    ASSIGN_OR_RETURN(const std::string result, run_query(source_database, query, parameters));
+    if (result.empty()) return OkStatus();
+    if (Clock::now() >= deadline) return make_error(StatusCode::kDeadlineExceeded, "{}: {}", problem, result);
+  }
+}
 
 }  // namespace
 
@@ -89,7 +109,7 @@ Status WriteBlock::prepare() {
     return run_query(
         source_database_,
         fmt::format("SELECT string_agg(DISTINCT quote_ident(usename), ', ') FROM ({}) AS client WHERE {}",
-                    kClientSessions, condition),
+                    kOtherSessions, condition),
         {reserved_process_ids_});
   };
   ASSIGN_OR_RETURN(const std::string unrelated_roles,
@@ -105,35 +125,66 @@ Status WriteBlock::prepare() {
   if (!superusers.empty())
     fmt::print(stderr, "note: the sessions of these superusers continue, and must not write: {}\n",
                superusers);
+  ASSIGN_OR_RETURN(
+      database_oid_,
+      run_query(source_database_, "SELECT oid FROM pg_database WHERE datname = current_database()"));
+  ASSIGN_OR_RETURN(tenant_name_, run_query(source_database_, R"(
+    SELECT datname FROM pg_database, pg_extension
+    WHERE extname = 'baton' AND datname = current_database() AND datname ~ '^[a-z0-9_-]+$')"));
   ASSIGN_OR_RETURN(reserved_process_ids_, source_database_.reserve_sessions(kChecksumSessionCount));
   return OkStatus();
 }
 
 Status WriteBlock::begin(TimePoint deadline) const {
   RETURN_IF_ERROR(run_with_state(fmt::format("{} {}", is_superuser_ ? kAddRecord : "", kClose)));
-  ASSIGN_OR_RETURN(const std::string block_time,
-                   run_query(source_database_, "SELECT extract(epoch FROM now())"));
-  // A starting session reads its settings before it appears in pg_stat_activity, so two checks must agree.
-  for (int empty_check_count = 0; empty_check_count < 2; std::this_thread::sleep_for(50ms)) {
-    ASSIGN_OR_RETURN(
-        const std::string session_count,
-        run_query(
-            source_database_,
-            fmt::format("SELECT count(pg_terminate_backend(pid)) FROM ({}) AS client WHERE NOT is_protected "
-                        "AND (extract(epoch FROM backend_start) < $2) IS NOT FALSE",
-                        kClientSessions),
-            {reserved_process_ids_, block_time}));
-    if (session_count != "0" && Clock::now() >= deadline)
-      return make_error(StatusCode::kDeadlineExceeded, "{} sessions of the source have not ended",
-                        session_count);
-    empty_check_count = session_count == "0" ? empty_check_count + 1 : 0;
-  }
+  RETURN_IF_ERROR(wait_for_starting_sessions(deadline));
+  RETURN_IF_ERROR(end_sessions(deadline));
+  return check_no_open_transactions();
+}
+
+Status WriteBlock::wait_for_starting_sessions(TimePoint deadline) const {
+  ASSIGN_OR_RETURN(
+      const std::string transaction_ids,
+      run_query(source_database_,
+                fmt::format("SELECT ARRAY(SELECT virtualtransaction FROM ({}) AS startup)", kStartupLocks)));
+  return wait_for_empty_result(source_database_,
+                               fmt::format("SELECT string_agg(pid::text, ', ') FROM ({}) AS startup "
+                                           "WHERE virtualtransaction = ANY ($1::text[])",
+                                           kStartupLocks),
+                               {transaction_ids}, deadline,
+                               "the processes with these ids are still connecting to the closed database");
+}
+
+Status WriteBlock::end_sessions(TimePoint deadline) const {
+  // pg_cron's launcher writes only its log of runs, and also starts the jobs of other databases.
+  ASSIGN_OR_RETURN(
+      const std::string process_ids,
+      run_query(source_database_,
+                fmt::format("SELECT ARRAY(SELECT pid FROM ({}) AS other WHERE NOT is_protected AND "
+                            "backend_type IS DISTINCT FROM 'pg_cron launcher')",
+                            kOtherSessions),
+                {reserved_process_ids_}));
+  return wait_for_empty_result(
+      source_database_,
+      "SELECT string_agg(pid::text, ', '), count(pg_terminate_backend(pid)) "
+      "FROM pg_stat_activity WHERE pid = ANY ($1::int[]) AND pid <> pg_backend_pid()",
+      {process_ids}, deadline, "the sessions with these process ids have not ended");
+}
+
+Status WriteBlock::check_no_open_transactions() const {
+  RETURN_IF_ERROR(wait_for_empty_result(
+      source_database_,
+      fmt::format("SELECT string_agg(format('process %s of role %I', pid, coalesce(usename, '?')), ', ') "
+                  "FROM ({}) AS other WHERE pid IN (SELECT pid FROM pg_locks WHERE locktype = 'virtualxid')",
+                  kOtherSessions),
+      {reserved_process_ids_}, Clock::now() + kOpenTransactionTimeout,
+      "end these open transactions, which could still commit in the closed database"));
   ASSIGN_OR_RETURN(const std::string prepared_names,
                    run_query(source_database_,
                              "SELECT string_agg(quote_literal(gid), ', ') FROM pg_prepared_xacts "
                              "WHERE database = current_database()"));
   if (prepared_names.empty()) return OkStatus();
-  return make_error(StatusCode::kFailedPrecondition, "the source has prepared transactions: {}",
+  return make_error(StatusCode::kFailedPrecondition, "the closed database has prepared transactions: {}",
                     prepared_names);
 }
 
@@ -151,7 +202,27 @@ StatusOr<bool> WriteBlock::is_committed(const std::string& slot_name) const {
 
 Status WriteBlock::undo() const {
   if (is_superuser_) return run_with_state(kUndo);
-  return run_query(source_database_, undo_statements_).status();
+  Status status = run_query(source_database_, undo_statements_).status();
+  // Without its reserved sessions, the role can connect only to the server's other databases.
+  for (const char* database_name : {"postgres", "template1"}) {
+    if (!status.ok() && undo_in_database(database_name).ok()) return OkStatus();
+  }
+  return status;
+}
+
+Status WriteBlock::undo_in_database(const std::string& database_name) const {
+  ASSIGN_OR_RETURN(ConnectionParameters parameters, parse_connection_url(source_database_.get_url()));
+  parameters["dbname"] = database_name;
+  if (!tenant_name_.empty())
+    parameters["options"] = "--baton.tenant=" + tenant_name_ + " " + parameters["options"];
+  ASSIGN_OR_RETURN(const Session session, open_session(format_connection_string(parameters)));
+  // A pooler can route that name to another server.
+  ASSIGN_OR_RETURN(
+      const std::string is_closed,
+      run_query(session.get(), "SELECT datconnlimit = 0 FROM pg_database WHERE oid = $1", {database_oid_}));
+  if (is_closed != "t")
+    return make_error(StatusCode::kNotFound, "the server has no closed database with OID {}", database_oid_);
+  return run_query(session.get(), undo_statements_).status();
 }
 
 Status WriteBlock::remove_record() const {

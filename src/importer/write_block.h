@@ -22,8 +22,11 @@ class WriteBlock {
   [[nodiscard]] Status prepare();
   /// Returns the statements that restore the original settings.
   [[nodiscard]] const std::string& get_undo_statements() const { return undo_statements_; }
-  /// Closes the database to ordinary roles, makes it read-only by default and ends its sessions.
+  /// Closes the database to ordinary roles, makes it read-only by default and ends its sessions and
+  /// background workers, including those that are starting.
   [[nodiscard]] Status begin(TimePoint deadline) const;
+  /// Fails if a process that the block has not ended or kept out stays in a transaction, or has prepared one.
+  [[nodiscard]] Status check_no_open_transactions() const;
   /// Fails unless the block has lasted since `begin`. Afterwards no cutover undoes it. `slot_name` identifies
   /// the tenant, and stays in the parameter baton_import.slot.
   [[nodiscard]] Status commit(std::string_view slot_name) const;
@@ -37,6 +40,9 @@ class WriteBlock {
  private:
   WriteBlock(SourceDatabase source_database, bool is_superuser);
 
+  [[nodiscard]] Status wait_for_starting_sessions(TimePoint deadline) const;
+  [[nodiscard]] Status end_sessions(TimePoint deadline) const;
+  [[nodiscard]] Status undo_in_database(const std::string& database_name) const;
   /// Runs PL/pgSQL `statements` that can use the record `state`.
   [[nodiscard]] Status run_with_state(std::string_view statements) const;
 
@@ -44,6 +50,9 @@ class WriteBlock {
   bool is_superuser_;
   std::string cutover_id_;
   std::string undo_statements_;
+  std::string database_oid_;
+  /// If the database is a tenant's, the name by which a proxy routes to that. Otherwise empty.
+  std::string tenant_name_;
   /// An array literal.
   std::string reserved_process_ids_ = "{}";
 };

@@ -2,6 +2,8 @@
 
 #include <unistd.h>
 
+#include <array>
+
 #include "common/ids.h"
 #include "compute/session/collation_versions.h"
 
@@ -12,8 +14,10 @@ extern "C" {
 #include "access/genam.h"
 #include "access/htup_details.h"
 #include "access/table.h"
+#include "access/xlog.h"
 #include "catalog/pg_authid.h"
 #include "catalog/pg_database.h"
+#include "catalog/pg_db_role_setting.h"
 #include "commands/event_trigger.h"
 #include "libpq/crypt.h"
 #include "libpq/libpq-be.h"
@@ -21,6 +25,8 @@ extern "C" {
 #include "storage/lmgr.h"
 #include "storage/procarray.h"
 #include "utils/acl.h"
+#include "utils/array.h"
+#include "utils/builtins.h"
 #include "utils/fmgroids.h"
 #include "utils/memutils.h"
 #include "utils/relcache.h"
@@ -77,6 +83,32 @@ Oid find_database(const char* name) {
   systable_endscan(scan);
   table_close(databases, AccessShareLock);
   return database;
+}
+
+/// `setting` is NAME=VALUE, as ALTER DATABASE ... SET stores it.
+bool has_database_setting(const char* setting) {
+  std::array<ScanKeyData, 2> keys;
+  ScanKeyInit(&keys.front(), Anum_pg_db_role_setting_setdatabase, BTEqualStrategyNumber, F_OIDEQ,
+              ObjectIdGetDatum(MyDatabaseId));
+  ScanKeyInit(&keys.back(), Anum_pg_db_role_setting_setrole, BTEqualStrategyNumber, F_OIDEQ,
+              ObjectIdGetDatum(InvalidOid));
+  Relation settings = table_open(DbRoleSettingRelationId, AccessShareLock);
+  SysScanDesc scan = systable_beginscan(settings, DbRoleSettingDatidRolidIndexId, /*indexOK=*/true, nullptr,
+                                        keys.size(), keys.data());
+  bool is_found = false;
+  bool is_null = true;
+  HeapTuple tuple = systable_getnext(scan);
+  Datum value = tuple != nullptr ? heap_getattr(tuple, Anum_pg_db_role_setting_setconfig,
+                                                RelationGetDescr(settings), &is_null)
+                                 : 0;
+  if (!is_null) {
+    ArrayIterator iterator = array_create_iterator(DatumGetArrayTypeP(value), 0, nullptr);
+    while (!is_found && array_iterate(iterator, &value, &is_null))
+      is_found = !is_null && strcmp(TextDatumGetCString(value), setting) == 0;
+  }
+  systable_endscan(scan);
+  table_close(settings, AccessShareLock);
+  return is_found;
 }
 
 /// The counts include the attached session.
@@ -149,6 +181,17 @@ void check_login(uint32_t role_oid, const char* database_name) {
               errmsg("permission denied for database \"%s\"", NameStr(database.datname)),
               errdetail("User does not have CONNECT privilege."));
     }
+  });
+}
+
+void check_database_is_not_closed() {
+  if (RecoveryInProgress()) return;
+  run_in_transaction([] {
+    const FormData_pg_database& database = read_database();
+    if (database.datconnlimit != 0 || !has_database_setting("default_transaction_read_only=on")) return;
+    ereport(ERROR, errcode(ERRCODE_ADMIN_SHUTDOWN),
+            errmsg("terminating connection because database \"%s\" is closed", NameStr(database.datname)),
+            errdetail("It has CONNECTION LIMIT 0 and default_transaction_read_only = on."));
   });
 }
 

@@ -19,6 +19,10 @@ proto::link::Login read_login(const proto::link::GetLogin& request);
 /// the connection limits.
 void check_login(uint32_t role_oid, const char* database_name);
 
+/// Raises an error if a cutover has closed the database. It could not end a session that only a proxy had at
+/// that time. Call it outside a transaction, after the moved session is registered.
+void check_database_is_not_closed();
+
 /// Gives SYSTEM_USER the value that the proxy's authentication implies. Call it once, outside a transaction.
 void set_system_user();
 

@@ -243,7 +243,11 @@ void open_session(SessionHandle session, std::span<const Entry> startup_paramete
   register_session(find_entry(moved_entries, EntryKind::kIdentity), tls);
   std::ranges::for_each(moved_entries, restore_entry);
   install_stored_state();
-  if (moved_entries.empty()) run_login(startup_parameters);
+  if (moved_entries.empty()) {
+    run_login(startup_parameters);
+  } else {
+    check_database_is_not_closed();
+  }
   const std::string_view channels = find_entry(moved_entries, EntryKind::kListenChannels);
   if (!channels.empty()) restore_listen_channels(channels);
   forget_reported_settings();

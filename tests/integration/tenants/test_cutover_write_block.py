@@ -1,0 +1,169 @@
+"""No writer of the database that a cutover closes survives unnoticed, in either direction."""
+
+import concurrent.futures
+import signal
+
+import psycopg
+import pytest
+from psycopg.conninfo import conninfo_to_dict, make_conninfo
+
+from support.computes import crash_primary
+from support.extensions import build_extensions
+from support.imports import start_source
+from support.pgbench_tables import execute_on
+from support.processes import freeze_tree, list_process_tree, resume_processes, send_signal
+from support.waiting import wait_until
+
+# A refresh of the view waits while another session has the advisory lock 1.
+SCHEMA = """
+    CREATE TABLE parcel (id serial PRIMARY KEY);
+    CREATE MATERIALIZED VIEW report AS SELECT 1 AS id FROM pg_advisory_xact_lock_shared(1)"""
+INSERT_PARCEL = "INSERT INTO parcel DEFAULT VALUES"
+READ_CONNECTION_LIMIT = "SELECT datconnlimit FROM pg_database WHERE datname = 'depot'"
+
+
+def prepare_direction(depot, is_back):
+    """Returns the cutover's options, and the superusers' URLs of the database that it closes and of the other."""
+    execute_on(depot.url, SCHEMA)
+    depot.run("import", "--follow")
+    if not is_back:
+        return [], depot.superuser_url, depot.get_tenant_url()
+    depot.cut_over_and_reopen_source()
+    return ["--back"], depot.get_tenant_url(), depot.superuser_url
+
+
+def wait_for_refresh(url):
+    query = "SELECT 1 FROM pg_locks WHERE locktype = 'advisory' AND NOT granted"
+    wait_until(lambda: execute_on(url, query), "the refresh of the view")
+
+
+@pytest.mark.parametrize("is_back", [False, True])
+def test_cutover_ends_a_running_job(shared_cluster, is_back):
+    build_extensions()
+    cron_settings = {"cron.database_name": "depot", "cron.use_background_workers": "on", "cron.log_run": "off"}
+    with start_source(shared_cluster, shared_preload_libraries="pg_cron", **cron_settings) as depot:
+        execute_on(depot.url, "CREATE EXTENSION pg_cron")
+        options, closed_url, _ = prepare_direction(depot, is_back)
+        if is_back:
+            shared_cluster.run("tenant", "set", "depot", "cron.log_run=off", "--reset=cron.launch_active_jobs")
+        execute_on(closed_url, f"SELECT cron.schedule('1 seconds', '{INSERT_PARCEL}; SELECT pg_sleep(600)')")
+        query = "SELECT pid FROM pg_stat_activity WHERE wait_event = 'PgSleep'"
+        wait_until(lambda: execute_on(closed_url, query), "the job")
+        execute_on(closed_url, "SELECT cron.alter_job(jobid, command := 'SELECT') FROM cron.job")
+
+        assert "has all data" in depot.run("cutover", *options)
+        assert execute_on(closed_url, query) == []
+
+
+@pytest.mark.parametrize("is_superuser", [False, True])
+def test_cutover_ends_a_session_that_is_starting(shared_cluster, is_superuser):
+    with start_source(shared_cluster, is_superuser) as depot, concurrent.futures.ThreadPoolExecutor() as executor:
+        prepare_direction(depot, is_back=False)
+        query = """SELECT pid FROM pg_locks JOIN pg_database d ON (classid, objid) = (d.tableoid, d.oid)
+                   WHERE datname = 'depot' AND mode = 'RowExclusiveLock'"""
+        server_url = make_conninfo(depot.superuser_url, dbname="postgres")
+        starting = executor.submit(
+            psycopg.connect, depot.url, autocommit=True, connect_timeout=300, options="--post_auth_delay=300"
+        )
+        [(pid,)] = wait_until(lambda: execute_on(server_url, query), "the start of the session")
+        # SIGHUP ends the delay.
+        backend = list_process_tree(pid)
+        try:
+            assert f"still connecting to the closed database: {pid}" in depot.get_refusal("cutover", "--timeout=8s")
+            with depot.start_cutover() as cutover:
+                wait_until(lambda: execute_on(server_url, READ_CONNECTION_LIMIT) == [(0,)], "the write block")
+                send_signal(backend, signal.SIGHUP)
+                assert "has all data" in cutover.communicate(timeout=60)[1]
+        finally:
+            send_signal(backend, signal.SIGHUP)
+
+        with pytest.raises(psycopg.OperationalError), starting.result() as connection:
+            connection.execute(INSERT_PARCEL)
+
+
+def test_cutover_names_a_transaction_that_it_cannot_end(shared_cluster):
+    with start_source(shared_cluster, is_superuser=False) as depot:
+        prepare_direction(depot, is_back=False)
+        with psycopg.connect(depot.superuser_url) as connection:
+            connection.execute(INSERT_PARCEL)
+            assert f"process {connection.info.backend_pid} of role provider" in depot.get_refusal("cutover")
+
+        depot.run("cutover")
+        assert execute_on(depot.get_tenant_url(), "TABLE parcel") == [(1,)]
+
+
+@pytest.mark.parametrize("is_back", [False, True])
+@pytest.mark.parametrize("is_superuser", [False, True])
+@pytest.mark.parametrize("is_committed", [False, True])
+def test_cutover_fails_if_a_superuser_writes_during_the_block(shared_cluster, is_back, is_superuser, is_committed):
+    with start_source(shared_cluster, is_superuser) as depot:
+        options, closed_url, other_url = prepare_direction(depot, is_back)
+        with psycopg.connect(other_url, autocommit=True) as lock_holder:
+            lock_holder.execute("SELECT pg_advisory_lock(1)")
+            with depot.start_cutover(*options) as cutover:
+                wait_for_refresh(other_url)
+                with psycopg.connect(closed_url, autocommit=True) as writer:
+                    # The change leaves equal checksums, whenever it is applied.
+                    writer.execute(f"BEGIN READ WRITE; {INSERT_PARCEL}; DELETE FROM parcel")
+                    if is_committed:
+                        writer.execute("COMMIT")
+                    lock_holder.execute("SELECT pg_advisory_unlock(1)")
+                    message = cutover.communicate(timeout=60)[1]
+
+        assert ("still commits changes" if is_committed else "end these open transactions") in message
+        assert cutover.returncode == 1 and execute_on(closed_url, READ_CONNECTION_LIMIT) == [(-1,)]
+        assert "has all data" in depot.run("cutover", *options)
+
+
+def test_owner_reopens_the_source_after_losing_its_sessions(shared_cluster):
+    with start_source(shared_cluster, is_superuser=False) as depot:
+        _, closed_url, tenant_url = prepare_direction(depot, is_back=False)
+        with psycopg.connect(tenant_url, autocommit=True) as lock_holder:
+            lock_holder.execute("SELECT pg_advisory_lock(1)")
+            with depot.start_cutover() as cutover:
+                wait_for_refresh(tenant_url)
+                execute_on(
+                    closed_url,
+                    """SELECT pg_terminate_backend(pid, 60000) FROM pg_stat_activity
+                       WHERE usename = 'postgres' AND backend_type = 'client backend'""",
+                )
+                lock_holder.execute("SELECT pg_advisory_unlock(1)")
+                assert "has its own settings again" in cutover.communicate(timeout=60)[1]
+
+        execute_on(depot.url, INSERT_PARCEL)
+
+
+def test_sessions_of_a_frozen_proxy_do_not_return_to_the_closed_tenant(new_cluster):
+    cluster = new_cluster
+    cluster.start("--proxies", 2)
+    with start_source(cluster) as depot:
+        execute_on(depot.url, SCHEMA)
+        depot.run("import", "--follow")
+        parameters = conninfo_to_dict(depot.get_tenant_url())
+        hosts = dict(zip(map(int, parameters["port"].split(",")), parameters["host"].split(",")))
+        host = hosts.pop(cluster.base_port)
+        [(other_port, other_host)] = hosts.items()
+        depot.cut_over_and_reopen_source(f"--reverse-options=host={other_host} port={other_port}")
+        connections = [
+            psycopg.connect(cluster.get_url("depot", admin=admin), host=host, port=cluster.base_port, autocommit=True)
+            for admin in (False, True)
+        ]
+        frozen_processes = freeze_tree(cluster.get_node("proxy-1")["pid"])
+        try:
+            crash_primary(cluster, "depot")
+            assert "has all data" in depot.run("cutover", "--back")
+        finally:
+            resume_processes(frozen_processes)
+
+        for connection in connections:
+            with pytest.raises(psycopg.OperationalError), connection:
+                connection.execute(INSERT_PARCEL)
+
+
+def test_connection_limit_alone_ends_no_session_at_a_swap(shared_cluster):
+    shared_cluster.create_tenant("limited", settings={"shared_buffers": "32MB"})
+    with shared_cluster.connect("limited") as connection:
+        connection.execute("ALTER DATABASE limited CONNECTION LIMIT 0")
+        shared_cluster.swap("limited")
+
+        assert connection.execute("SELECT 1").fetchall() == [(1,)]
