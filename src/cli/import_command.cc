@@ -55,22 +55,26 @@ constexpr const char* kLocaleQuery = R"(
     AND NOT (pg_encoding_to_char(encoding) = 'UTF8' AND datcollate ILIKE 'C.UTF%' AND datctype ILIKE 'C.UTF%'
              AND to_jsonb(d) @> '{"datlocprovider": "b", "datlocale": "C.UTF-8"}'))";
 
-/// Passes `url` to a client program with its password in the environment, which other users cannot read.
-StatusOr<std::string> move_password_to_environment(const std::string& url) {
-  ASSIGN_OR_RETURN(ConnectionParameters parameters, parse_connection_url(url));
-  if (const auto password = parameters.extract("password"))
-    setenv("PGPASSWORD", password.mapped().c_str(), 1);
-  return format_connection_string(parameters);
+/// Returns this process's environment, with `password` as PGPASSWORD.
+std::vector<std::string> make_password_environment(const std::string& password) {
+  std::vector<std::string> environment = {"PGPASSWORD=" + password};
+  for (char** entry = environ; *entry != nullptr; ++entry) {
+    if (!absl::StartsWith(*entry, "PGPASSWORD=")) environment.emplace_back(*entry);
+  }
+  return environment;
 }
 
 /// Runs a bundled client program, and prints its latest progress line about once a second.
-Status run_client_program(const std::string& program, std::vector<std::string> arguments) {
+Status run_client_program(const std::string& program, std::vector<std::string> arguments,
+                          const std::optional<std::vector<std::string>>& environment = std::nullopt) {
   arguments.insert(arguments.begin(), get_postgres_bin_directory() / program);
   std::array<int, 2> pipe_ends{};
   if (pipe2(pipe_ends.data(), O_CLOEXEC) != 0) return make_errno_error(errno, "cannot create a pipe");
   const std::unique_ptr<FILE, decltype(&fclose)> output(fdopen(pipe_ends[0], "r"), fclose);
-  const auto process = spawn_process(
-      {.arguments = arguments, .error_descriptor = pipe_ends[1], .parent_death_signal = SIGTERM});
+  const auto process = spawn_process({.arguments = arguments,
+                                      .environment = environment,
+                                      .error_descriptor = pipe_ends[1],
+                                      .parent_death_signal = SIGTERM});
   close(pipe_ends[1]);
   RETURN_IF_ERROR(process.status());
   set_interruptible_child(process->pid);
@@ -99,9 +103,14 @@ Status run_client_program(const std::string& program, std::vector<std::string> a
 
 Status run_with_progress(const std::string& program, const std::string& url,
                          std::vector<std::string> arguments) {
-  ASSIGN_OR_RETURN(const std::string connection_string, move_password_to_environment(url));
-  arguments.insert(arguments.begin(), {"--verbose", "--no-password", "--dbname=" + connection_string});
-  return run_client_program(program, std::move(arguments));
+  ASSIGN_OR_RETURN(ConnectionParameters parameters, parse_connection_url(url));
+  // Other users can read a process's arguments, but not its environment.
+  std::optional<std::vector<std::string>> environment;
+  if (const auto password = parameters.extract("password"))
+    environment = make_password_environment(password.mapped());
+  arguments.insert(arguments.begin(),
+                   {"--verbose", "--no-password", "--dbname=" + format_connection_string(parameters)});
+  return run_client_program(program, std::move(arguments), environment);
 }
 
 /// `url` ends with its parameter `options`.

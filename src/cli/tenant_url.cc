@@ -1,9 +1,11 @@
 #include "cli/tenant_url.h"
 
+#include <absl/strings/str_replace.h>
 #include <poll.h>
 
 #include <algorithm>
 
+#include "importer/secrets.h"
 #include "rpc/connection.h"
 
 namespace baton::cli {
@@ -36,8 +38,12 @@ StatusOr<std::string> make_tenant_url(ClusterClient& cluster, const proto::Tenan
 }
 
 StatusOr<std::string> make_import_url(ClusterClient& cluster, const proto::TenantRecord& tenant) {
-  ASSIGN_OR_RETURN(const std::string url, make_tenant_url(cluster, tenant, {.is_admin = true}));
-  return url + "?options=--event_triggers%3Doff%20--statement_timeout%3D0%20--transaction_timeout%3D0";
+  ASSIGN_OR_RETURN(std::string url, make_tenant_url(cluster, tenant, {.is_admin = true}));
+  url += "?options=--event_triggers%3Doff%20--statement_timeout%3D0%20--transaction_timeout%3D0";
+  // The options of user mappings and the settings of roles can contain passwords.
+  for (const char* setting : importer::kUnrecordedSettings)
+    url += "%20--" + absl::StrReplaceAll(setting, {{"=", "%3D"}});
+  return url;
 }
 
 }  // namespace baton::cli

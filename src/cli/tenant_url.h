@@ -14,8 +14,8 @@ using tenant_client::UrlOptions;
 StatusOr<std::string> make_tenant_url(ClusterClient& cluster, const proto::TenantRecord& tenant,
                                       UrlOptions options, bool has_password = true);
 
-/// Returns the URL of `tenant`'s superuser, for sessions that neither fire the imported event triggers nor
-/// get the imported timeouts.
+/// Returns the URL of `tenant`'s superuser, for sessions without the imported event triggers and timeouts,
+/// whose statements are not recorded.
 StatusOr<std::string> make_import_url(ClusterClient& cluster, const proto::TenantRecord& tenant);
 
 }  // namespace baton::cli

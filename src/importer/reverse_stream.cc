@@ -1,6 +1,7 @@
 #include "importer/reverse_stream.h"
 
 #include "common/crypto.h"
+#include "importer/secrets.h"
 
 namespace baton::importer {
 namespace {
@@ -8,7 +9,7 @@ namespace {
 /// The source stores this role's password instead of the superuser's. No comparison or later import includes
 /// it.
 constexpr std::string_view kCreateStatements = R"(
-  CREATE ROLE baton_reverse LOGIN REPLICATION PASSWORD '{}';
+  CREATE ROLE baton_reverse LOGIN REPLICATION;
   DO $$ BEGIN EXECUTE format('GRANT CONNECT ON DATABASE %I TO baton_reverse', current_database()); END $$;
   CREATE PUBLICATION {} {})";
 
@@ -38,17 +39,20 @@ Status ReverseStream::prepare(const std::string& connection_options) const {
   parameters.erase("options");
   parameters["user"] = "baton_reverse";
   parameters["password"] = encode_hex(generate_random_bytes(16));
-  RETURN_IF_ERROR(run_query(stream_.source_database, fmt::format(kCreateStatements, parameters["password"],
-                                                                 stream_.slot_name, table_clause))
-                      .status());
-  ASSIGN_OR_RETURN(
-      const std::string statement,
-      run_query(subscriber_,
-                "SELECT format('CREATE SUBSCRIPTION %s CONNECTION %L PUBLICATION %1$s WITH "
-                "(create_slot = false, copy_data = false, enabled = false)', $1::text, $2::text)",
-                {stream_.slot_name, format_connection_string(parameters) + connection_options}));
-  return add_context(run_without_triggers(subscriber_, statement),
-                     "the source cannot subscribe to the tenant");
+  ASSIGN_OR_RETURN(const Session tenant, stream_.source_database.open_session());
+  RETURN_IF_ERROR(
+      run_statement(tenant.get(), fmt::format(kCreateStatements, stream_.slot_name, table_clause)).status());
+  RETURN_IF_ERROR(
+      run_secret_statement(tenant.get(), "ALTER ROLE baton_reverse PASSWORD %L", parameters["password"]));
+  ASSIGN_OR_RETURN(const Session source, subscriber_.open_session());
+  RETURN_IF_ERROR(disable_event_triggers(source.get()));
+  return add_context(
+      run_secret_statement(source.get(),
+                           fmt::format("CREATE SUBSCRIPTION {0} CONNECTION %L PUBLICATION {0} WITH "
+                                       "(create_slot = false, copy_data = false, enabled = false)",
+                                       stream_.slot_name),
+                           format_connection_string(parameters) + connection_options),
+      "the source cannot subscribe to the tenant");
 }
 
 Status ReverseStream::create_slot() const {

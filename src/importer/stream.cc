@@ -3,6 +3,7 @@
 #include <thread>
 
 #include "importer/contents.h"
+#include "importer/secrets.h"
 #include "sql_client/session.h"
 
 namespace baton::importer {
@@ -75,11 +76,12 @@ StatusOr<std::string> find_text_search_configuration(const std::string& tenant_u
 }
 
 Status subscribe(const ImportStream& stream, std::string_view options) {
-  return run_formatted(stream.tenant_url,
-                       fmt::format("CREATE SUBSCRIPTION {} CONNECTION %L PUBLICATION {} "
-                                   "WITH (create_slot = false, copy_data = false, {})",
-                                   kImportSubscription, stream.slot_name, options),
-                       stream.source_database.get_url());
+  ASSIGN_OR_RETURN(const Session session, open_session(stream.tenant_url));
+  return run_secret_statement(session.get(),
+                              fmt::format("CREATE SUBSCRIPTION {} CONNECTION %L PUBLICATION {} "
+                                          "WITH (create_slot = false, copy_data = false, {})",
+                                          kImportSubscription, stream.slot_name, options),
+                              stream.source_database.get_url());
 }
 
 }  // namespace
@@ -104,11 +106,19 @@ StatusOr<std::string> make_refresh_url(const std::string& import_url, const Sour
   return import_url + options;
 }
 
-Status run_without_triggers(const SourceDatabase& source_database, const std::string& statement) {
-  ASSIGN_OR_RETURN(const bool is_superuser, source_database.has_superuser());
-  return run_query(source_database,
-                   (is_superuser ? "SET session_replication_role = replica; " : "") + statement)
+Status disable_event_triggers(PGconn* session) {
+  return run_statement(session, R"(
+    DO $$ BEGIN
+      BEGIN SET session_replication_role = replica; EXCEPTION WHEN insufficient_privilege THEN END;
+      BEGIN SET event_triggers = off; EXCEPTION WHEN insufficient_privilege OR undefined_object THEN END;
+    END $$)")
       .status();
+}
+
+Status run_without_triggers(const SourceDatabase& source_database, const std::string& statement) {
+  ASSIGN_OR_RETURN(const Session session, source_database.open_session());
+  RETURN_IF_ERROR(disable_event_triggers(session.get()));
+  return run_statement(session.get(), statement).status();
 }
 
 StatusOr<std::string> make_table_clause(const SourceDatabase& source_database, std::string_view condition) {

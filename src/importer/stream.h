@@ -35,8 +35,9 @@ inline std::string make_import_slot_name(TimelineId timeline) {
 /// column's values can depend on.
 StatusOr<std::string> make_refresh_url(const std::string& import_url, const SourceDatabase& source_database);
 
-/// The source's event triggers would log the statement as a change of the application. Only a superuser can
-/// disable them.
+/// The source's event triggers would log the session's statements as changes of the application. Does nothing
+/// if the role lacks the privilege.
+Status disable_event_triggers(PGconn* session);
 Status run_without_triggers(const SourceDatabase& source_database, const std::string& statement);
 
 /// Returns the clause of CREATE PUBLICATION for those of kFollowedTables that meet the SQL `condition`.
