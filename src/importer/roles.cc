@@ -22,7 +22,9 @@ constexpr std::string_view kDefinitions = R"(
     (SELECT refobjid FROM pg_shdepend, source
      WHERE refclassid = 'pg_authid'::regclass
        AND (dbid = source.oid OR classid = 'pg_database'::regclass AND objid = source.oid)
-     UNION SELECT setrole FROM pg_db_role_setting, source WHERE setdatabase = source.oid)
+     UNION SELECT setrole FROM pg_db_role_setting, source WHERE setdatabase = source.oid
+     -- pg_shdepend never lists the initial superuser.
+     UNION SELECT 10::oid)
     UNION SELECT member FROM pg_auth_members JOIN used_role ON roleid = used_role.oid),
   copied_role AS (
     SELECT * FROM mapped_role

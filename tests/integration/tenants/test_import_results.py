@@ -729,3 +729,19 @@ def test_each_role_has_the_results_and_privileges_of_the_source(shared_cluster, 
         return results
 
     assert run_statements(shared_cluster.get_url("depot", admin=True)) == run_statements(source_url)
+
+
+def test_initial_superuser_that_becomes_app_still_bypasses_row_security(shared_cluster):
+    with run_plain_postgres("postgres") as source_url:
+        execute_on(
+            source_url,
+            """CREATE TABLE parcel AS SELECT 1 AS id;
+               ALTER TABLE parcel ENABLE ROW LEVEL SECURITY, FORCE ROW LEVEL SECURITY;
+               CREATE MATERIALIZED VIEW total AS SELECT count(*) FROM parcel;
+               CREATE FUNCTION count_parcels() RETURNS bigint SECURITY DEFINER RETURN (SELECT count(*) FROM parcel)""",
+        )
+        import_database(shared_cluster, source_url, "--map-role=postgres=app")
+
+    rows = shared_cluster.query("SELECT *, count_parcels() FROM total", name="depot", admin=True)
+    shared_cluster.run("tenant", "delete", "depot", "--purge")
+    assert rows == [(1, 1)]
