@@ -5,6 +5,7 @@
 #include "backup/object_copy.h"
 #include "backup/verification.h"
 #include "backup/wal_batch.h"
+#include "backup/wal_comparison.h"
 #include "common/file.h"
 #include "common/testing.h"
 #include "log_client/wal_archive.h"
@@ -59,9 +60,8 @@ RC_GTEST_PROP(BackupTest, TailIsTheLongestGaplessPrefixOfOverlappingChunks, ()) 
   copy.set_end_lsn(5);
   uint64_t expected_lsn = 5;
   while (is_stored[expected_lsn]) ++expected_lsn;
-  WalTail tail =
-      read_wal_tails(bucket, update_index({}, make_records(), {{kTimeline.value, copy}}, "", false))
-          ->at(kTimeline.value);
+  WalTail tail = read_wal_tails(bucket, update_index({}, make_records(), {{kTimeline.value, copy}}, ""))
+                     ->at(kTimeline.value);
   RC_ASSERT(tail.end.lsn() == expected_lsn);
   RC_ASSERT(tail.end.time_us() <= static_cast<int64_t>(expected_lsn));
   RC_ASSERT(tail.parts[Lsn(5)] == make_wal(5, expected_lsn));
@@ -90,6 +90,56 @@ RC_GTEST_PROP(BackupTest, CopiedWalHasEveryByteOfOverlappingObjects, ()) {
   RC_ASSERT(copier.copied_bytes.load() == 0U);
 }
 
+RC_GTEST_PROP(BackupTest, ComparisonFindsAForkWhereverThePartsEnd, ()) {
+  const Bucket bucket(std::make_shared<MemoryStore>());
+  const StorePtr own_objects = std::make_shared<MemoryStore>();
+  const auto generate_lsn = [](uint64_t min_lsn, uint64_t max_lsn) {
+    return *rc::gen::resize(100, rc::gen::inRange(min_lsn, max_lsn + 1));
+  };
+  const uint64_t copied_lsn = generate_lsn(1, 60);
+  const uint64_t own_lsn = generate_lsn(1, 60);
+  const uint64_t fork_lsn = generate_lsn(0, 80);
+  const uint64_t streamed_lsn = generate_lsn(0, copied_lsn);
+  for (uint64_t lsn = 0, end_lsn = 0; lsn < copied_lsn; lsn = end_lsn) {
+    end_lsn = std::min(generate_lsn(lsn + 8, lsn + 20), copied_lsn);
+    RC_ASSERT((lsn < streamed_lsn
+                   ? WalArchive(bucket.objects, kTimeline).upload(Lsn(lsn), make_wal(lsn, end_lsn))
+                   : upload_batch(bucket, lsn, end_lsn))
+                  .ok());
+  }
+  std::string own_wal = make_wal(0, own_lsn);
+  for (uint64_t lsn = fork_lsn; lsn < own_lsn; ++lsn) ++own_wal[lsn];
+  for (uint64_t lsn = 0, end_lsn = 0; lsn < own_lsn; lsn = end_lsn) {
+    end_lsn = generate_lsn(lsn + 1, own_lsn);
+    RC_ASSERT(WalArchive(own_objects, kTimeline).upload(Lsn(lsn), own_wal.substr(lsn, end_lsn - lsn)).ok());
+  }
+  const CopiedWal copied{bucket, kTimeline, (*list_last_chunks(bucket, kComparedPartCount))[kTimeline.value]};
+  const uint64_t common_lsn = std::min(copied_lsn, own_lsn);
+  RC_ASSERT(copied.find_end(Lsn())->value == copied_lsn);
+  RC_ASSERT(*copied.matches_wal(own_objects, Lsn(common_lsn)) == (fork_lsn >= common_lsn));
+}
+
+TEST(BackupTest, CopyThatIsNotFinalKeepsTheTailOfItsSealedLog) {
+  proto::BackupEntry entry;
+  proto::HistoryEnd& end = *entry.mutable_record()->mutable_history_end();
+  const auto restore_until = [&](uint64_t lsn) {
+    WalTail tail;
+    tail.end.set_lsn(lsn);
+    return get_restored_end(entry, tail);
+  };
+  end.set_lsn(10);
+  end.set_tail_wal("tail");
+  EXPECT_EQ(restore_until(9).tail_wal(), "");
+  EXPECT_EQ(restore_until(10).tail_wal(), "tail");
+  EXPECT_EQ(restore_until(12).tail_wal(), "il");
+  EXPECT_EQ(restore_until(15).tail_wal(), "");
+  end.clear_tail_wal();
+  end.set_tail_key("key");
+  EXPECT_EQ(restore_until(10).tail_key(), "");
+  entry.mutable_copy()->set_tail_key("key");
+  EXPECT_EQ(restore_until(10).tail_key(), "key");
+}
+
 /// A timeline whose only layer each compaction replaces, and runs whose deletions can be delayed arbitrarily.
 struct Model {
   void compact_source() {
@@ -111,7 +161,7 @@ struct Model {
   }
 
   void commit_index() {
-    RC_ASSERT(writer.write_index(update_index(writer.get_index(), make_records(), copies, "", false)).ok());
+    RC_ASSERT(writer.write_index(update_index(writer.get_index(), make_records(), copies, "")).ok());
   }
 
   void begin_run() {
@@ -178,15 +228,15 @@ RC_GTEST_PROP(BackupTest, DelayedDeletionsKeepExactlyWhatTheIndexAndPinsNeed, ()
 
 TEST(BackupTest, TenantKeepsItsEntryUntilItsNewTimelineHasACopy) {
   Records records = make_records();
-  const proto::BackupIndex index = update_index({}, records, {{kTimeline.value, {}}}, "passphrase", false);
+  const proto::BackupIndex index = update_index({}, records, {{kTimeline.value, {}}}, "passphrase");
   EXPECT_EQ(index.SerializeAsString().find("owner-password"), std::string::npos);
   records.at(kTimeline.value).mutable_history_end()->set_lsn(9);
   records.merge(make_records(8));
   records.at(8).add_former_timelines(kTimeline.value);
-  EXPECT_EQ(update_index(index, records, {{kTimeline.value, {}}}, "passphrase", false).SerializeAsString(),
+  EXPECT_EQ(update_index(index, records, {{kTimeline.value, {}}}, "passphrase").SerializeAsString(),
             index.SerializeAsString());
   const proto::BackupIndex later =
-      update_index(index, records, {{kTimeline.value, {}}, {8, {}}}, "passphrase", false);
+      update_index(index, records, {{kTimeline.value, {}}, {8, {}}}, "passphrase");
   ASSERT_EQ(later.entries_size(), 2);
   EXPECT_TRUE(later.entries(0).record().has_history_end());
   EXPECT_EQ(decrypt_record(later.entries(1), "passphrase")->owner_password(), "owner-password");
@@ -204,7 +254,7 @@ TEST(BackupTest, AnotherClusterMustRestoreADeletedTenantBeforeItTakesTheIndexOve
     IndexWriter writer = *IndexWriter::open(bucket, 1, {});
     Copies copies;
     for (const auto& [timeline, record] : first) copies[timeline].set_is_final(true);
-    EXPECT_TRUE(writer.write_index(update_index(writer.get_index(), first, copies, "", false)).ok());
+    EXPECT_TRUE(writer.write_index(update_index(writer.get_index(), first, copies, "")).ok());
     return IndexWriter::open(bucket, 2, second, [&](const auto&) { return is_expired; }).ok();
   };
   EXPECT_FALSE(take_over(make_history(9), {}, /*is_expired=*/true));
@@ -214,6 +264,9 @@ TEST(BackupTest, AnotherClusterMustRestoreADeletedTenantBeforeItTakesTheIndexOve
   site.merge(make_records(8));
   EXPECT_FALSE(take_over(site, make_records(8), /*is_expired=*/false));
   EXPECT_TRUE(take_over(site, make_records(8), /*is_expired=*/true));
+  Records unfinished = make_history(9);
+  unfinished.at(kTimeline.value).mutable_history_end()->set_time_us(INT64_MAX);
+  EXPECT_FALSE(take_over(make_history(9), unfinished, /*is_expired=*/false));
 }
 
 }  // namespace

@@ -21,7 +21,8 @@ struct GarbageCandidates {
 StatusOr<GarbageCandidates> list_garbage_candidates(const Bucket& bucket, ObjectStore* own_objects);
 
 /// Deletes the `candidates` that neither `index` nor a pin needs. `index` must have been written after every
-/// copy had ended that was running during the listing. `timelines` are those of the catalog at that time.
+/// copy had ended that was running during the listing, and must also have the copies that its writer may
+/// still commit. `timelines` are those of the catalog at that time.
 Status delete_garbage(const Bucket& bucket, GarbageCandidates candidates, const proto::BackupIndex& index,
                       const std::set<uint64_t>& timelines);
 

@@ -45,9 +45,12 @@ void remove_placement(TenantRecord& record, int shard_count) {
   record.clear_pending_successor();
 }
 
-/// Equal passwords keep `previous_ciphertext`, so that an unchanged tenant gives an equal entry.
+/// Equal passwords keep the ciphertext of `previous`, so that an unchanged tenant gives an equal entry.
 proto::BackupEntry make_entry(TenantRecord record, const proto::TimelineCopy& copy,
-                              const std::string& passphrase, const std::string& previous_ciphertext) {
+                              const std::string& passphrase, const proto::BackupEntry& previous) {
+  const std::string& previous_ciphertext = previous.encrypted_passwords();
+  // The copy of a moved tenant outlasts the cluster's.
+  record.set_retained_until_us(std::max(record.retained_until_us(), previous.record().retained_until_us()));
   TenantRecord passwords;
   passwords.mutable_owner_password()->swap(*record.mutable_owner_password());
   passwords.mutable_admin_password()->swap(*record.mutable_admin_password());
@@ -62,31 +65,30 @@ proto::BackupEntry make_entry(TenantRecord record, const proto::TimelineCopy& co
   return entry;
 }
 
-/// Fails if replacing another cluster's `index` with `records` would drop a tenant, or a moved one's commits.
-Status check_is_restored(const proto::BackupIndex& index, const Records& records,
+/// Fails if replacing another cluster's `index` with `records` would drop a tenant or a commit.
+Status check_is_restored(const Bucket& bucket, const proto::BackupIndex& index, Records records,
                          const ExpiryPredicate& is_expired) {
+  if (index.entries().empty()) return OkStatus();
+  const std::map<TenantId, TenantRecord> last_records = find_last_records(records);
+  std::erase_if(records, [&](const auto& entry) {
+    const auto last = last_records.find(get_tenant_id(entry.second));
+    return last != last_records.end() && is_being_adopted(last->second);
+  });
   const std::set<uint64_t> known_timelines = list_known_timelines(records);
-  const auto is_known = [&](const proto::BackupEntry& entry) {
-    return known_timelines.contains(entry.record().timeline());
-  };
   // After a site recovery, the restored history of a deleted tenant can expire before the first backup.
   const bool is_site_recovery = std::ranges::any_of(index.entries(), [&](const proto::BackupEntry& entry) {
-    return !entry.record().has_history_end() && is_known(entry);
+    return !entry.record().has_history_end() && known_timelines.contains(entry.record().timeline());
   });
-  for (const proto::BackupEntry& entry : index.entries()) {
+  ASSIGN_OR_RETURN(const WalTails tails, read_wal_tails(bucket, index));
+  for (const proto::BackupEntry& entry : list_unrestored_entries(index, tails, records)) {
     const TenantRecord& record = entry.record();
-    if (!record.has_history_end()) {
-      if (is_known(entry)) continue;
-    } else if (record.state() != TenantRecord::DELETING || (is_site_recovery && is_expired(record)) ||
-               (is_known(entry) && find_restored_lsn(records, record.timeline()) >=
-                                       (entry.copy().is_final() ? get_min_end_lsn(record.history_end())
-                                                                : entry.copy().end_lsn()))) {
-      continue;
-    }
-    return make_error(StatusCode::kFailedPrecondition,
-                      "the bucket has the backup of another cluster, with tenant {:?}: restore it first, use "
-                      "another bucket, or discard it by deleting object {}{}",
-                      record.name(), kRootPrefix, kIndexKey);
+    if (record.has_history_end() && is_site_recovery && is_expired(record)) continue;
+    return make_error(
+        StatusCode::kFailedPrecondition,
+        "the bucket has the backup of another cluster, with {}tenant {:?}: restore it first, use "
+        "another bucket, or discard it by deleting object {}{}",
+        known_timelines.contains(record.timeline()) ? "later commits of " : "", record.name(), kRootPrefix,
+        kIndexKey);
   }
   return OkStatus();
 }
@@ -109,6 +111,12 @@ Records list_histories(const proto::CatalogSnapshot& catalog) {
   return records;
 }
 
+Records list_records(const proto::BackupIndex& index) {
+  Records records;
+  for (const proto::BackupEntry& entry : index.entries()) records[entry.record().timeline()] = entry.record();
+  return records;
+}
+
 std::set<uint64_t> list_known_timelines(const Records& records) {
   std::set<uint64_t> timelines;
   for (const auto& [timeline, record] : records) {
@@ -125,11 +133,49 @@ uint64_t get_min_end_lsn(const proto::HistoryEnd& end) {
 uint64_t find_restored_lsn(const backup::Records& records, uint64_t timeline) {
   if (const auto record = records.find(timeline); record != records.end())
     return record->second.has_keepers() ? UINT64_MAX : get_min_end_lsn(record->second.history_end());
+  uint64_t lsn = 0;
   for (const auto& [child, record] : records) {
+    if (const auto end = record.restored_end_lsns().find(timeline); end != record.restored_end_lsns().end())
+      lsn = std::max(lsn, end->second);
     const auto parent = record.parent_timelines().find(child);
-    if (parent != record.parent_timelines().end() && parent->second == timeline) return record.start_lsn();
+    if (parent != record.parent_timelines().end() && parent->second == timeline)
+      lsn = std::max(lsn, record.start_lsn());
   }
-  return 0;
+  return lsn;
+}
+
+proto::HistoryEnd get_restored_end(const proto::BackupEntry& entry, const WalTail& tail) {
+  const proto::HistoryEnd& sealed_end = entry.record().history_end();
+  proto::HistoryEnd end;
+  if (entry.copy().is_final()) {
+    end = sealed_end;
+    end.clear_is_log_cold();
+    return end;
+  }
+  end.set_lsn(tail.end.lsn());
+  // The tail of a sealed log can hold acknowledged commits.
+  if (sealed_end.lsn() <= end.lsn() && end.lsn() < sealed_end.lsn() + sealed_end.tail_wal().size())
+    end.set_tail_wal(sealed_end.tail_wal().substr(end.lsn() - sealed_end.lsn()));
+  if (sealed_end.lsn() == end.lsn() && sealed_end.tail_key() == entry.copy().tail_key())
+    end.set_tail_key(sealed_end.tail_key());
+  return end;
+}
+
+std::vector<proto::BackupEntry> list_unrestored_entries(const proto::BackupIndex& index,
+                                                        const WalTails& tails, const Records& records) {
+  std::set<uint64_t> former_timelines;
+  for (const proto::BackupEntry& entry : index.entries())
+    former_timelines.insert(entry.record().former_timelines().begin(),
+                            entry.record().former_timelines().end());
+  std::vector<proto::BackupEntry> entries;
+  for (const proto::BackupEntry& entry : index.entries()) {
+    const uint64_t timeline = entry.record().timeline();
+    if (!tails.contains(timeline) || (former_timelines.contains(timeline) && !records.contains(timeline)))
+      continue;
+    if (get_min_end_lsn(get_restored_end(entry, tails.at(timeline))) > find_restored_lsn(records, timeline))
+      entries.push_back(entry);
+  }
+  return entries;
 }
 
 Status select_tenants(const std::vector<std::string>& names, Records& records) {
@@ -148,27 +194,21 @@ Status select_tenants(const std::vector<std::string>& names, Records& records) {
 
 proto::BackupIndex update_index(const proto::BackupIndex& previous, const Records& records,
                                 const Copies& copies, const std::string& passphrase,
-                                bool keeps_other_tenants) {
-  std::map<TenantId, const TenantRecord*> latest_records;
-  for (const auto& [timeline, record] : records) {
-    const TenantRecord*& latest = latest_records[get_tenant_id(record)];
-    if (latest == nullptr || record.former_timelines_size() > latest->former_timelines_size())
-      latest = &record;
-  }
-  const auto keeps_entries = [&](const TenantRecord& record) {
-    const auto latest = latest_records.find(get_tenant_id(record));
-    return latest == latest_records.end() ? keeps_other_tenants
-                                          : !copies.contains(latest->second->timeline());
+                                const std::set<TenantId>& dropped_ids) {
+  const std::map<TenantId, TenantRecord> last_records = find_last_records(records);
+  const auto keeps_tenant = [&](const TenantRecord& record) {
+    const auto last = last_records.find(get_tenant_id(record));
+    return last == last_records.end() ? !dropped_ids.contains(get_tenant_id(record))
+                                      : !copies.contains(last->second.timeline());
   };
   std::map<uint64_t, proto::BackupEntry> entries;
-  std::map<uint64_t, std::string> ciphertexts;
   for (const proto::BackupEntry& entry : previous.entries()) {
-    ciphertexts[entry.record().timeline()] = entry.encrypted_passwords();
-    if (keeps_entries(entry.record())) entries[entry.record().timeline()] = entry;
+    if (keeps_tenant(entry.record()) || records.contains(entry.record().timeline()))
+      entries[entry.record().timeline()] = entry;
   }
   for (const auto& [timeline, record] : records) {
-    if (!keeps_entries(record) && copies.contains(timeline))
-      entries[timeline] = make_entry(record, copies.at(timeline), passphrase, ciphertexts[timeline]);
+    if (!keeps_tenant(record) && copies.contains(timeline))
+      entries[timeline] = make_entry(record, copies.at(timeline), passphrase, entries[timeline]);
   }
   proto::BackupIndex index = previous;
   index.clear_entries();
@@ -211,8 +251,7 @@ StatusOr<proto::BackupIndex> read_index(const Bucket& bucket, const std::string&
 StatusOr<proto::BackupIndex> read_selected_entries(const Bucket& bucket,
                                                    const std::vector<std::string>& names) {
   ASSIGN_OR_RETURN(const proto::BackupIndex index, read_index(bucket));
-  Records records;
-  for (const proto::BackupEntry& entry : index.entries()) records[entry.record().timeline()] = entry.record();
+  Records records = list_records(index);
   RETURN_IF_ERROR(add_context(select_tenants(names, records), "in the backup"));
   proto::BackupIndex selection;
   for (const proto::BackupEntry& entry : index.entries()) {
@@ -251,11 +290,8 @@ StatusOr<IndexWriter> IndexWriter::open(const Bucket& bucket, uint64_t catalog_i
     ASSIGN_OR_RETURN(writer.index_, decode_index(object->content));
     writer.etag_ = object->etag;
   }
-  if (writer.index_.catalog_id() != catalog_id) {
-    RETURN_IF_ERROR(check_is_restored(writer.index_, records, is_expired));
-    // The other cluster's copy of a timeline may be longer than what this cluster has restored.
-    for (proto::BackupEntry& entry : *writer.index_.mutable_entries()) entry.mutable_copy()->clear_is_final();
-  }
+  if (writer.index_.catalog_id() != catalog_id)
+    RETURN_IF_ERROR(check_is_restored(bucket, writer.index_, records, is_expired));
   writer.index_.set_catalog_id(catalog_id);
   writer.index_.set_run_id(run_id);
   RETURN_IF_ERROR(writer.write_index(writer.index_));

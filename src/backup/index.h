@@ -6,6 +6,7 @@
 
 #include "backup/bucket.h"
 #include "backup/lineage.h"
+#include "backup/wal_batch.h"
 
 // The index is the only object that is ever replaced. It names everything that a restoration reads.
 
@@ -18,21 +19,29 @@ using ExpiryPredicate = std::function<bool(const proto::TenantRecord&)>;
 
 /// Returns the active tenants of `catalog`, and the histories that its deletions retain.
 Records list_histories(const proto::CatalogSnapshot& catalog);
+Records list_records(const proto::BackupIndex& index);
 /// Returns the timelines of `records`, and those that they have replaced.
 std::set<uint64_t> list_known_timelines(const Records& records);
 /// Returns a lower bound on the end of a history. Its tail can hold acknowledged commits.
 uint64_t get_min_end_lsn(const proto::HistoryEnd& end);
 /// Returns the position up to which `records` have `timeline`, or 0 if none shows that any longer.
 uint64_t find_restored_lsn(const Records& records, uint64_t timeline);
+/// Returns the end that a restoration of `entry` stores, without its time.
+proto::HistoryEnd get_restored_end(const proto::BackupEntry& entry, const WalTail& tail);
+/// Returns the entries of `index` that have commits which `records` lack. Skips those without a tail, and the
+/// former timelines that `records` do not retain.
+std::vector<proto::BackupEntry> list_unrestored_entries(const proto::BackupIndex& index,
+                                                        const WalTails& tails, const Records& records);
 /// Keeps the timelines of the tenants that have or had one of `names`, or all without a name. Returns
 /// NotFound for a name without a tenant.
 Status select_tenants(const std::vector<std::string>& names, Records& records);
 
-/// Returns the entries for `records`. A tenant whose latest timeline has no copy keeps its entries of
-/// `previous`. Tenants without a record do so only with `keeps_other_tenants`. Performs no I/O.
+/// Returns the entries for `records`. A timeline without a copy keeps its entry of `previous`, and so does
+/// its whole tenant if it is the last one. Tenants without a record do too, except `dropped_ids`. Performs no
+/// I/O.
 proto::BackupIndex update_index(const proto::BackupIndex& previous, const Records& records,
                                 const Copies& copies, const std::string& passphrase,
-                                bool keeps_other_tenants);
+                                const std::set<TenantId>& dropped_ids = {});
 
 /// Returns the record of `entry` with its passwords.
 StatusOr<proto::TenantRecord> decrypt_record(const proto::BackupEntry& entry, const std::string& passphrase);
@@ -54,7 +63,7 @@ Status pin_entries(const Bucket& bucket, uint64_t job_id, const proto::BackupInd
 /// The right to replace the index, until another writer calls `open`. Not thread-safe.
 class IndexWriter {
  public:
-  /// Refuses the index of another catalog, unless `records` continue all of its active and deleted tenants.
+  /// Refuses the index of another catalog, unless `records` have every commit of it.
   static StatusOr<IndexWriter> open(
       const Bucket& bucket, uint64_t catalog_id, const Records& records,
       const ExpiryPredicate& is_expired = [](const proto::TenantRecord&) { return false; });

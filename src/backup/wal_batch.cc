@@ -78,8 +78,39 @@ StatusOr<proto::WalBatchHeader> read_batch_header(const Bucket& bucket, const st
   return header;
 }
 
-StatusOr<std::map<uint64_t, WalTail>> read_wal_tails(const Bucket& bucket, const proto::BackupIndex& index) {
-  std::map<uint64_t, WalTail> tails;
+StatusOr<std::map<uint64_t, ChunkLocations>> list_last_chunks(const Bucket& bucket, size_t max_count) {
+  std::map<uint64_t, ChunkLocations> locations;
+  ASSIGN_OR_RETURN(const auto batches, bucket.root->list(kBatchPrefix));
+  if (batches.empty()) return locations;
+  ThreadPool pool(kReadWidth);
+  std::mutex mutex;
+  RETURN_IF_ERROR(run_in_parallel(pool, kReadWidth, batches.size(), [&](size_t batch_index) {
+    const std::string& key = batches[batch_index].key;
+    const StatusOr<proto::WalBatchHeader> header = read_batch_header(bucket, key);
+    if (!header.ok()) return is_retryable(header.status()) ? header.status() : OkStatus();
+    const std::lock_guard lock(mutex);
+    uint64_t offset = parse_header_bytes(key);
+    for (const proto::WalBatchHeader::Chunk& chunk : header->chunks()) {
+      if (chunk.size_bytes() == 0) continue;
+      ChunkLocations& last_chunks = locations[chunk.end().timeline()];
+      last_chunks[Lsn(chunk.end().lsn())] = {key, std::exchange(offset, offset + chunk.size_bytes()), chunk};
+      if (last_chunks.size() > max_count) last_chunks.erase(last_chunks.begin());
+    }
+    return OkStatus();
+  }));
+  return locations;
+}
+
+StatusOr<std::string> read_chunk(const Bucket& bucket, const ChunkLocation& location) {
+  ASSIGN_OR_RETURN(
+      object_store::Object object,
+      bucket.root->get(location.key, object_store::ByteRange{location.offset, location.chunk.size_bytes()}));
+  if (compute_crc32c(object.content) == location.chunk.crc()) return std::move(object.content);
+  return make_error(StatusCode::kDataLoss, "object {} is damaged", location.key);
+}
+
+StatusOr<WalTails> read_wal_tails(const Bucket& bucket, const proto::BackupIndex& index) {
+  WalTails tails;
   std::map<uint64_t, Chunks> chunks;
   for (const proto::BackupEntry& entry : index.entries()) {
     proto::StreamPosition& end = tails[entry.record().timeline()].end;

@@ -30,6 +30,19 @@ struct WalChunk {
 StatusOr<std::vector<WalChunk>> parse_batch(std::string_view content, size_t header_bytes);
 StatusOr<proto::WalBatchHeader> read_batch_header(const Bucket& bucket, const std::string& key);
 
+struct ChunkLocation {
+  std::string key;
+  uint64_t offset = 0;
+  proto::WalBatchHeader::Chunk chunk;
+};
+/// By the end of the chunk's WAL.
+using ChunkLocations = std::map<Lsn, ChunkLocation>;
+
+/// Returns the last `max_count` chunks with WAL of each timeline. Reads only headers, and skips damaged ones.
+StatusOr<std::map<uint64_t, ChunkLocations>> list_last_chunks(const Bucket& bucket, size_t max_count);
+/// Returns the chunk's WAL if it passes its checksum.
+StatusOr<std::string> read_chunk(const Bucket& bucket, const ChunkLocation& location);
+
 /// What the batches and later WAL objects add to a TimelineCopy.
 struct WalTail {
   proto::StreamPosition end;
@@ -37,7 +50,10 @@ struct WalTail {
   std::map<Lsn, std::string> parts;
 };
 
+/// By timeline.
+using WalTails = std::map<uint64_t, WalTail>;
+
 /// Returns the longest gapless tail of each entry, by timeline. A damaged batch can only shorten tails.
-StatusOr<std::map<uint64_t, WalTail>> read_wal_tails(const Bucket& bucket, const proto::BackupIndex& index);
+StatusOr<WalTails> read_wal_tails(const Bucket& bucket, const proto::BackupIndex& index);
 
 }  // namespace baton::backup

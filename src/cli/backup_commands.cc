@@ -126,20 +126,45 @@ StatusOr<BackupReport> wait_for_status(ClusterClient& cluster, std::string_view 
   }
 }
 
+/// Prints `report`, in which each deleted tenant that `reply` holds needs a final copy.
+Status print_creation_report(const BackupReport& reply, BackupReport report, bool is_json) {
+  Status status;
+  for (const uint64_t timeline : reply.held_timelines()) {
+    const auto entry = std::ranges::find(*report.mutable_entries(), timeline, &BackupReport::Entry::timeline);
+    if (entry == report.mutable_entries()->end()) {
+      status =
+          make_error(StatusCode::kNotFound, "the backup has no copy of timeline {}", TimelineId(timeline));
+    } else if (!entry->is_final() && entry->error().empty()) {
+      const std::string node_ids = fmt::format("{}", fmt::join(entry->awaited_nodes(), ", "));
+      entry->set_error(
+          fmt::format("the copy may lack the last commits, because the deletion awaits {}. Start the nodes "
+                      "that are down, or "
+                      "drain those whose disks are lost, and repeat the command",
+                      node_ids.empty() ? "object storage" : node_ids));
+    }
+  }
+  RETURN_IF_ERROR(print_report(std::move(report), is_json));
+  return status;
+}
+
 Status create_backup(ClusterClient& cluster, const Options& options) {
   proto::CreateBackupRequest request;
   ASSIGN_OR_RETURN(*request.mutable_bucket(), read_bucket_file(options.bucket_file));
   request.mutable_tenant_names()->Add(options.tenant_names.begin(), options.tenant_names.end());
   request.set_is_continuous(options.is_continuous);
   ASSIGN_OR_RETURN(const auto reply, cluster.call_role<BackupReport>("controller", request, kCopyTimeout));
-  if (reply.job_id() == 0) return print_report(reply, options.is_json);
+  if (reply.job_id() == 0) return print_creation_report(reply, reply, options.is_json);
+  const auto is_pending = [&](const BackupReport::Entry& entry) {
+    return entry.state() == "active" ? entry.time_us() < reply.time_us()
+                                     : entry.end_lsn() == 0 || entry.lacks_end();
+  };
   ASSIGN_OR_RETURN(const auto report, wait_for_status(cluster, "timelines", [&](const BackupReport& status) {
-                     return std::ranges::count_if(status.entries(), [&](const BackupReport::Entry& entry) {
-                       return entry.state() == "active" ? entry.time_us() < reply.time_us()
-                                                        : entry.end_lsn() == 0;
-                     });
+                     return std::max<size_t>(std::ranges::count_if(status.entries(), is_pending),
+                                             status.is_starting() ? 1 : 0);
                    }));
-  return print_report(report, options.is_json);
+  if (report.job_id() == 0)
+    return absl::AbortedError("the continuous backup was stopped before it had every commit");
+  return print_creation_report(reply, report, options.is_json);
 }
 
 Status verify_backup(const Options& options) {

@@ -4,7 +4,9 @@ import json
 import shutil
 
 from support.cluster import Cluster
+from support.control_plane import list_etcd_keys
 from support.processes import kill_trees
+from support.waiting import wait_until
 
 
 def read_bucket_settings(cluster):
@@ -27,6 +29,10 @@ def start_empty_site(cluster, node_options=None):
     cluster.run("tenant", "delete", "main")
 
 
+def wait_for_expiry(cluster, timeline):
+    wait_until(lambda: not list_etcd_keys(cluster, f"/baton/v1/deletions/{timeline}"), f"the expiry of {timeline}")
+
+
 class SecondBucket(Cluster):
     """The blob service of a further local cluster."""
 
@@ -41,6 +47,17 @@ class SecondBucket(Cluster):
 
     def read_report(self, cluster, command, *flags):
         return json.loads(self.run_backup(cluster, command, *flags).stdout)
+
+    def read_error(self, cluster, command, *flags):
+        """Runs a backup command that must fail."""
+        result = self.run_backup(cluster, command, *flags, check=False)
+        assert result.returncode == 1, result.stdout
+        return result.stderr
+
+    def move_tenant(self, source, target, name):
+        source.run("tenant", "delete", name)
+        self.run_backup(source, "create", f"--tenant={name}")
+        self.run_backup(target, "restore", f"--tenant={name}")
 
     def recover_site(self, cluster, node_options=None):
         destroy_site(cluster)

@@ -3,10 +3,15 @@
 #include <google/protobuf/util/message_differencer.h>
 
 #include "backup/garbage.h"
+#include "backup/jobs.h"
+#include "backup/wal_comparison.h"
 #include "catalog/timeline_records.h"
 #include "controller/backup/concurrency.h"
+#include "controller/backup/restoration.h"
+#include "controller/backup/tenant_holds.h"
 #include "controller/tenant/retention.h"
 #include "controller/tenant/tenant_flush.h"
+#include "controller/tenant/timeline_archival.h"
 #include "log_client/log_reader.h"
 
 namespace baton::controller {
@@ -17,11 +22,36 @@ using proto::TenantRecord;
 constexpr Duration kCommitTimeout = 5s;
 constexpr size_t kConcurrentTimelineCount = 32;
 constexpr int kMaxErrorCount = 3;
+constexpr Duration kRetryDelay = 200ms;
+constexpr Duration kHoldRenewalInterval = 1h;
+/// How long after a deletion its history may lack an end without that being an error.
+constexpr std::chrono::microseconds kSealingTimeout = 15s;
+/// A write of the previous run can precede the one that ends it.
+constexpr int kMaxOpenAttemptCount = 5;
 /// NotFound means that a compaction, a split or a restore has deleted an object during the copy.
 constexpr int kMaxMissingObjectCount = 20;
 
 bool has_retention_ended(const TenantRecord& record) {
   return !assess_retention({make_deletion(record)}, {}, get_unix_time_us()).front().is_retained;
+}
+
+/// Returns whether only its hold keeps a deleted tenant, as opposed to one that was purged early.
+bool is_kept_by_hold(TenantRecord record) {
+  if (!record.has_history_end() || has_retention_ended(record)) return false;
+  record.clear_retained_until_us();
+  return has_retention_ended(record);
+}
+
+bool is_unsealed_deletion(const TenantRecord& record) {
+  return record.state() == TenantRecord::DELETING && record.history_end().lsn() == 0;
+}
+
+Status make_divergence_error(const TenantRecord& record, std::string_view difference) {
+  return make_error(
+      StatusCode::kFailedPrecondition,
+      "the backup keeps its copy of tenant {:?}, which has {}: the cluster may have returned to an "
+      "earlier state. Restore that copy in another cluster if you need it, and use another bucket",
+      record.name(), difference);
 }
 
 Task<Status> copy_with_retries(BackupRun* run, uint64_t timeline) {
@@ -31,7 +61,7 @@ Task<Status> copy_with_retries(BackupRun* run, uint64_t timeline) {
     if (is_complete.ok()) continue;
     if (++error_count >= (absl::IsNotFound(is_complete.status()) ? kMaxMissingObjectCount : kMaxErrorCount))
       co_return is_complete.status();
-    co_await sleep_for(200ms);
+    co_await sleep_for(kRetryDelay);
     CO_RETURN_IF_ERROR(co_await run->refresh_records());
   }
   co_return OkStatus();
@@ -40,14 +70,20 @@ Task<Status> copy_with_retries(BackupRun* run, uint64_t timeline) {
 }  // namespace
 
 Task<StatusOr<std::shared_ptr<BackupRun>>> BackupRun::begin(Cluster* cluster, proto::BackupBucket settings,
-                                                            std::vector<std::string> tenant_names) {
+                                                            std::vector<std::string> tenant_names,
+                                                            std::vector<uint64_t> held_timelines) {
   const auto run = std::make_shared<BackupRun>(*cluster, std::move(settings), std::move(tenant_names));
+  for (const uint64_t timeline : held_timelines) run->renewal_times_[timeline] = Clock::now();
   CO_RETURN_IF_ERROR(co_await run->refresh_records());
   const uint64_t catalog_id = cluster->node.catalog->get_header().catalog_id();
-  CO_ASSIGN_OR_RETURN(run->writer_, co_await call_bucket([&] {
-                        return backup::IndexWriter::open(run->bucket_, catalog_id, run->records_,
-                                                         has_retention_ended);
-                      }));
+  CO_RETURN_IF_ERROR(co_await call_bucket([&] {
+    StatusOr<backup::IndexWriter> writer = absl::AbortedError("");
+    for (int attempt = 0; attempt < kMaxOpenAttemptCount && absl::IsAborted(writer.status()); ++attempt)
+      writer = backup::IndexWriter::open(run->bucket_, catalog_id, run->all_records_, has_retention_ended);
+    ASSIGN_OR_RETURN(run->writer_, std::move(writer));
+    ASSIGN_OR_RETURN(run->last_chunks_, backup::list_last_chunks(run->bucket_, backup::kComparedPartCount));
+    return OkStatus();
+  }));
   run->adopt_committed_index();
   run->copies_ = run->committed_copies_;
   // The previous run may have added a tenant since the first read.
@@ -60,33 +96,134 @@ Task<Status> BackupRun::refresh_records() {
   CO_ASSIGN_OR_RETURN(const proto::CatalogSnapshot catalog,
                       co_await cluster_.call_etcd(&catalog::read_catalog_with_deletions));
   if (catalog::get_version(catalog) < catalog_version_) co_return OkStatus();
-  backup::Records records = backup::list_histories(catalog);
-  catalog_timelines_.clear();
-  for (const auto& [timeline, record] : records) catalog_timelines_.insert(timeline);
+  backup::Records all_records = backup::list_histories(catalog);
+  backup::Records records = all_records;
   CO_RETURN_IF_ERROR(backup::select_tenants(tenant_names_, records));
   records_ = std::move(records);
+  all_records_ = std::move(all_records);
   catalog_version_ = catalog::get_version(catalog);
+  known_timelines_ = backup::list_known_timelines(all_records_);
+  for (const proto::Tombstone& tombstone : catalog.tombstones())
+    known_timelines_.insert(tombstone.timeline());
   archived_timelines_.clear();
+  awaited_ids_.clear();
   for (const proto::Deletion& deletion : catalog.deletions()) {
-    if (catalog::get_timeline_state(deletion) == proto::TIMELINE_ARCHIVED)
-      archived_timelines_.insert(deletion.tenant().timeline());
+    const uint64_t timeline = deletion.tenant().timeline();
+    const proto::TimelineState state = catalog::get_timeline_state(deletion);
+    known_timelines_.insert(timeline);
+    if (state == proto::TIMELINE_ARCHIVED) archived_timelines_.insert(timeline);
+    if (state == proto::TIMELINE_SEALED) awaited_ids_[timeline] = list_awaited_nodes(cluster_, deletion);
   }
   std::erase_if(copies_, [&](const auto& entry) { return !records_.contains(entry.first); });
   std::erase_if(checked_timelines_, [&](uint64_t timeline) { return !records_.contains(timeline); });
+  std::erase_if(verified_timelines_, [&](uint64_t timeline) {
+    return !records_.contains(timeline) || backup::is_being_adopted(records_.at(timeline));
+  });
   co_return OkStatus();
 }
 
+Task<Status> BackupRun::verify_history(uint64_t timeline) {
+  if (is_verified(timeline) || !records_.contains(timeline)) co_return OkStatus();
+  const TenantRecord record = records_.at(timeline);
+  CO_RETURN_IF_ERROR(backup::check_is_not_being_adopted(record));
+  CO_RETURN_IF_ERROR(check_last_timeline(record));
+  CO_RETURN_IF_ERROR(co_await compare_wal(record));
+  if (!records_.contains(timeline) || !verified_timelines_.insert(timeline).second) co_return OkStatus();
+  last_chunks_.erase(timeline);
+  // Another cluster's final copy can end before this cluster's history.
+  if (const auto committed = committed_records_.find(timeline);
+      committed != committed_records_.end() && copies_.contains(timeline) &&
+      committed->second.history_end().lsn() != record.history_end().lsn())
+    copies_.at(timeline).clear_is_final();
+  co_return OkStatus();
+}
+
+Status BackupRun::check_last_timeline(const TenantRecord& record) const {
+  const auto entry = last_committed_records_.find(catalog::get_tenant_id(record));
+  if (entry == last_committed_records_.end()) return OkStatus();
+  const TenantRecord& last = entry->second;
+  if (known_timelines_.contains(last.timeline()) || (last.has_history_end() && has_retention_ended(last)))
+    return OkStatus();
+  return make_divergence_error(record, fmt::format("the unknown timeline {}", TimelineId(last.timeline())));
+}
+
+Task<Status> BackupRun::compare_wal(TenantRecord record) {
+  const uint64_t timeline = record.timeline();
+  const backup::CopiedWal copied{
+      .bucket = bucket_, .timeline = TimelineId(timeline), .chunks = last_chunks_[timeline]};
+  const Lsn committed_lsn(committed_copies_.contains(timeline) ? committed_copies_.at(timeline).end_lsn()
+                                                               : 0);
+  // The cluster's end is read last, so that no stream can have passed it.
+  CO_ASSIGN_OR_RETURN(const Lsn copied_lsn,
+                      co_await call_bucket([&] { return copied.find_end(committed_lsn); }));
+  if (copied_lsn == Lsn()) co_return OkStatus();
+  CO_ASSIGN_OR_RETURN(const Lsn own_lsn, co_await archive_committed_wal(record));
+  // A restore without a quorum, and a restoration, can end a history before its copy.
+  const proto::HistoryEnd& end = record.history_end();
+  const bool is_end_certain =
+      !record.has_history_end() || (record.state() == TenantRecord::DELETING && record.has_keepers() &&
+                                    end.lsn() != 0 && end.tail_key().empty());
+  if (is_end_certain && copied_lsn > std::max(own_lsn + end.tail_wal().size(), Lsn(record.start_lsn())))
+    co_return make_divergence_error(record, fmt::format("commits from {} to {}", own_lsn, copied_lsn));
+  const Lsn lsn = own_lsn == Lsn() ? copied_lsn : std::min(own_lsn, copied_lsn);
+  CO_ASSIGN_OR_RETURN(const bool is_equal, co_await call_bucket([&] {
+                        return copied.matches_wal(cluster_.node.object_store, lsn);
+                      }));
+  co_return is_equal ? OkStatus()
+                     : make_divergence_error(record, fmt::format("other commits before {}", lsn));
+}
+
+bool BackupRun::has_final_copy(uint64_t timeline) const {
+  return committed_copies_.contains(timeline) && committed_copies_.at(timeline).is_final() &&
+         is_verified(timeline);
+}
+
+Task<Status> BackupRun::renew_hold(uint64_t timeline) {
+  const auto renewal = renewal_times_.find(timeline);
+  if (renewal == renewal_times_.end() || Clock::now() < renewal->second || !records_.contains(timeline) ||
+      (committed_copies_.contains(timeline) && committed_copies_.at(timeline).is_final()))
+    co_return OkStatus();
+  CO_RETURN_IF_ERROR(co_await hold_history(&cluster_, records_.at(timeline)));
+  if (renewal_times_.contains(timeline)) renewal_times_[timeline] = Clock::now() + kHoldRenewalInterval;
+  co_return co_await refresh_records();
+}
+
+Task<> BackupRun::release_holds() {
+  std::vector<TenantRecord> records;
+  std::erase_if(renewal_times_, [&](const auto& entry) {
+    if (!has_final_copy(entry.first)) return false;
+    // The index's record needs the hold, which keeps the copy after the tenant has expired.
+    const TenantRecord& committed = committed_records_.at(entry.first);
+    if (committed.retained_until_us() < records_.at(entry.first).retained_until_us()) return false;
+    records.push_back(committed);
+    return true;
+  });
+  // A hold that is not released ends by itself.
+  for (const TenantRecord& record : records) (co_await release_history(&cluster_, record)).IgnoreError();
+}
+
 Task<StatusOr<bool>> BackupRun::copy_timeline(uint64_t timeline) {
+  CO_RETURN_IF_ERROR(co_await renew_hold(timeline));
+  CO_RETURN_IF_ERROR(co_await verify_history(timeline));
   if (!records_.contains(timeline)) co_return true;
+  const TenantRecord record = records_.at(timeline);
   const bool is_checked = checked_timelines_.erase(timeline) > 0;
   const auto start_time = running_copy_start_times_.insert(Clock::now());
   const StatusOr<bool> is_complete =
-      co_await attempt_copy(records_.at(timeline), is_checked ? copies_.at(timeline) : proto::TimelineCopy());
+      co_await attempt_copy(record, is_checked ? copies_.at(timeline) : proto::TimelineCopy());
   running_copy_start_times_.erase(start_time);
   changed_.notify_all();
   if (is_complete.ok() && (*is_complete || is_checked) && copies_.contains(timeline))
     checked_timelines_.insert(timeline);
-  co_return is_complete;
+  if (!is_complete.value_or(false) || !is_unsealed_deletion(record)) co_return is_complete;
+  if (get_unix_time_us() > record.history_end().time_us() + kSealingTimeout.count()) {
+    co_return make_error(
+        StatusCode::kUnavailable,
+        "the copy may lack the last commits of the deleted tenant, whose log is not sealed yet");
+  }
+  co_await sleep_for(kRetryDelay);
+  CO_RETURN_IF_ERROR(co_await refresh_records());
+  co_return false;
 }
 
 Task<StatusOr<Lsn>> BackupRun::archive_committed_wal(TenantRecord record) {
@@ -101,6 +238,11 @@ Task<StatusOr<Lsn>> BackupRun::archive_committed_wal(TenantRecord record) {
 Task<StatusOr<bool>> BackupRun::attempt_copy(TenantRecord record, proto::TimelineCopy previous) {
   proto::TimelineCopy copy;
   copy.set_is_final(archived_timelines_.contains(record.timeline()));
+  copy.set_tail_key(record.history_end().tail_key());
+  if (!record.has_keepers()) {
+    CO_ASSIGN_OR_RETURN(const bool has_old_wal, co_await restore_old_wal(&cluster_, record.timeline()));
+    if (!has_old_wal) co_return false;
+  }
   std::vector<Task<StatusOr<proto::ShardCopy>>> calls;
   for (int index = 0; index < record.shards_size(); ++index) {
     proto::CopyShardRequest request;
@@ -152,22 +294,55 @@ void BackupRun::adopt_committed_index() {
   committed_copies_.clear();
   for (const proto::BackupEntry& entry : writer_.get_index().entries())
     committed_copies_[entry.record().timeline()] = entry.copy();
+  committed_records_ = backup::list_records(writer_.get_index());
+  last_committed_records_ = backup::find_last_records(committed_records_);
+}
+
+std::set<TenantId> BackupRun::list_dropped_tenants() const {
+  std::set<TenantId> ids;
+  for (const auto& [id, last] : last_committed_records_) {
+    if (!tenant_names_.empty() && std::ranges::count(tenant_names_, last.name()) == 0) continue;
+    // Absence proves no purge: an older copy of etcd, or of the whole site, lacks tenants too.
+    if ((known_timelines_.contains(last.timeline()) && !is_kept_by_hold(last)) ||
+        (last.has_history_end() && has_retention_ended(last)))
+      ids.insert(id);
+  }
+  for (const auto& [timeline, record] : all_records_) ids.erase(catalog::get_tenant_id(record));
+  return ids;
+}
+
+bool BackupRun::is_short_of_end(const TenantRecord& record, const proto::TimelineCopy& copy) const {
+  return archived_timelines_.contains(record.timeline())
+             ? !copy.is_final()
+             : copy.end_lsn() < record.history_end().lsn() ||
+                   copy.tail_key() != record.history_end().tail_key();
+}
+
+proto::BackupReport::Entry BackupRun::describe_timeline(const TenantRecord& record,
+                                                        const proto::TimelineCopy& copy,
+                                                        const Status& error) const {
+  proto::BackupReport::Entry entry = backup::describe_copy(record, copy, error);
+  const uint64_t timeline = record.timeline();
+  if (!record.has_history_end() || !records_.contains(timeline)) return entry;
+  if (const auto ids = awaited_ids_.find(timeline); ids != awaited_ids_.end())
+    entry.mutable_awaited_nodes()->Add(ids->second.begin(), ids->second.end());
+  entry.set_lacks_end(!is_verified(timeline) || is_unsealed_deletion(record) ||
+                      is_short_of_end(record, copy) || !committed_records_.contains(timeline) ||
+                      committed_records_.at(timeline).history_end().lsn() != record.history_end().lsn());
+  return entry;
 }
 
 Task<Status> BackupRun::commit_index(bool may_skip) {
   co_await changed_.wait_until([&] { return !is_writing_index_; });
   is_writing_index_ = true;
   const backup::Records records = records_;
-  const backup::Copies copies = copies_;
-  // An older copy of etcd lacks tenants that nobody has purged.
-  const bool drops_timeline = std::ranges::any_of(
-      committed_copies_, [&](const auto& entry) { return !records.contains(entry.first); });
-  const bool keeps_other_tenants =
-      !tenant_names_.empty() || (drops_timeline && !(co_await cluster_.prove_catalog()).ok());
+  backup::Copies copies = copies_;
+  std::erase_if(copies, [&](const auto& entry) { return !is_verified(entry.first); });
+  const std::set<TenantId> dropped_ids = list_dropped_tenants();
   const Status status = co_await call_bucket([&] {
     const proto::BackupIndex& stored = writer_.get_index();
     proto::BackupIndex index =
-        backup::update_index(stored, records, copies, settings_.passphrase(), keeps_other_tenants);
+        backup::update_index(stored, records, copies, settings_.passphrase(), dropped_ids);
     const bool is_skipped =
         may_skip && is_index_known_ && google::protobuf::util::MessageDifferencer::Equals(index, stored);
     return is_skipped ? OkStatus() : writer_.write_index(std::move(index));
@@ -176,10 +351,23 @@ Task<Status> BackupRun::commit_index(bool may_skip) {
   adopt_committed_index();
   is_writing_index_ = false;
   changed_.notify_all();
+  if (status.ok()) co_await release_holds();
   co_return status;
 }
 
+Task<StatusOr<bool>> BackupRun::has_restorations() {
+  CO_ASSIGN_OR_RETURN(const backup::Jobs jobs, co_await call_bucket([&] {
+                        return backup::read_jobs(*cluster_.node.object_store, cluster_.node.secret);
+                      }));
+  co_return !std::ranges::all_of(jobs.restorations, &proto::BackupJob::is_copied);
+}
+
 Task<Status> BackupRun::collect_garbage(bool includes_objects) {
+  // During a restoration, a copy can newly refer to a layer that the cluster's own bucket lacks.
+  bool is_restoring = false;
+  if (includes_objects) {
+    CO_ASSIGN_OR_RETURN(is_restoring, co_await has_restorations());
+  }
   CO_ASSIGN_OR_RETURN(backup::GarbageCandidates candidates, co_await call_bucket([&] {
                         return backup::list_garbage_candidates(
                             bucket_, includes_objects ? cluster_.node.object_store.get() : nullptr);
@@ -189,16 +377,34 @@ Task<Status> BackupRun::collect_garbage(bool includes_objects) {
   });
   CO_RETURN_IF_ERROR(co_await refresh_records());
   CO_RETURN_IF_ERROR(co_await commit_index());
+  if (!is_restoring && !candidates.object_keys.empty()) {
+    CO_ASSIGN_OR_RETURN(is_restoring, co_await has_restorations());
+  }
+  if (is_restoring) candidates.object_keys.clear();
   co_await changed_.wait_until([&] { return !is_writing_index_; });
-  co_return co_await call_bucket([&, index = writer_.get_index(), timelines = catalog_timelines_] {
-    return backup::delete_garbage(bucket_, std::move(candidates), index, timelines);
-  });
+  proto::BackupIndex index = writer_.get_index();
+  // The index omits a former timeline's copy until the tenant's last timeline has one.
+  for (const auto& [timeline, copy] : copies_) {
+    if (!records_.contains(timeline) ||
+        (committed_copies_.contains(timeline) &&
+         google::protobuf::util::MessageDifferencer::Equals(copy, committed_copies_.at(timeline))))
+      continue;
+    proto::BackupEntry& entry = *index.add_entries();
+    *entry.mutable_record() = records_.at(timeline);
+    *entry.mutable_copy() = copy;
+  }
+  std::set<uint64_t> timelines;
+  for (const auto& [timeline, record] : all_records_) timelines.insert(timeline);
+  co_return co_await call_bucket(
+      [&] { return backup::delete_garbage(bucket_, std::move(candidates), index, timelines); });
 }
 
-Task<StatusOr<proto::BackupReport>> back_up_once(Cluster* cluster, proto::CreateBackupRequest request) {
+Task<StatusOr<proto::BackupReport>> back_up_once(Cluster* cluster, proto::CreateBackupRequest request,
+                                                 std::vector<uint64_t> held_timelines) {
   CO_ASSIGN_OR_RETURN(const auto run, co_await BackupRun::begin(
                                           cluster, request.bucket(),
-                                          {request.tenant_names().begin(), request.tenant_names().end()}));
+                                          {request.tenant_names().begin(), request.tenant_names().end()},
+                                          std::move(held_timelines)));
   std::map<uint64_t, Status> results;
   // The second pass copies the timelines that have replaced others during the first.
   for (int pass = 0; pass < 2; ++pass) {
@@ -216,7 +422,7 @@ Task<StatusOr<proto::BackupReport>> back_up_once(Cluster* cluster, proto::Create
   backup::Copies copies = run->get_committed_copies();
   for (const auto& [timeline, record] : run->get_records()) {
     if (results.contains(timeline))
-      *report.add_entries() = backup::describe_copy(record, copies[timeline], results[timeline]);
+      *report.add_entries() = run->describe_timeline(record, copies[timeline], results[timeline]);
   }
   report.set_copied_bytes(run->get_copied_bytes());
   const Status status = co_await run->collect_garbage(/*includes_objects=*/true);

@@ -8,12 +8,18 @@ namespace baton::controller {
 /// Updates the second bucket until another run begins. Callers keep it alive during each call.
 class BackupRun {
  public:
-  /// Empty `tenant_names` select all tenants.
+  /// Empty `tenant_names` select all tenants. The run renews the holds of `held_timelines`, and releases each
+  /// once the index has its final copy.
   static Task<StatusOr<std::shared_ptr<BackupRun>>> begin(Cluster* cluster, proto::BackupBucket settings,
-                                                          std::vector<std::string> tenant_names);
+                                                          std::vector<std::string> tenant_names,
+                                                          std::vector<uint64_t> held_timelines);
 
   /// Reads the records from etcd.
   Task<Status> refresh_records();
+  /// Returns FailedPrecondition if the bucket has a history of the timeline or its tenant that the cluster's
+  /// does not contain. Until it succeeds, the run changes nothing of that timeline, and nothing may stream
+  /// it.
+  Task<Status> verify_history(uint64_t timeline);
   /// Has page servers copy every commit of the timeline so far. Returns false if objects remain. The index
   /// gets the result at the next commit_index.
   Task<StatusOr<bool>> copy_timeline(uint64_t timeline);
@@ -26,6 +32,15 @@ class BackupRun {
   [[nodiscard]] const backup::Copies& get_copies() const { return copies_; }
   /// The copies that a restoration would find.
   [[nodiscard]] const backup::Copies& get_committed_copies() const { return committed_copies_; }
+  [[nodiscard]] const backup::Records& get_committed_records() const { return committed_records_; }
+  [[nodiscard]] bool is_verified(uint64_t timeline) const { return verified_timelines_.contains(timeline); }
+  /// Returns whether another copy of the ended timeline of `record` would reach further than `copy`.
+  [[nodiscard]] bool is_short_of_end(const proto::TenantRecord& record,
+                                     const proto::TimelineCopy& copy) const;
+  /// As backup::describe_copy, with what an ended timeline still lacks.
+  [[nodiscard]] proto::BackupReport::Entry describe_timeline(const proto::TenantRecord& record,
+                                                             const proto::TimelineCopy& copy,
+                                                             const Status& error) const;
   [[nodiscard]] uint64_t get_copied_bytes() const { return copied_bytes_; }
 
   BackupRun(Cluster& cluster, proto::BackupBucket settings, std::vector<std::string> tenant_names)
@@ -34,6 +49,13 @@ class BackupRun {
  private:
   Task<StatusOr<bool>> attempt_copy(proto::TenantRecord record, proto::TimelineCopy previous);
   Task<StatusOr<Lsn>> archive_committed_wal(proto::TenantRecord record);
+  [[nodiscard]] Status check_last_timeline(const proto::TenantRecord& record) const;
+  Task<Status> compare_wal(proto::TenantRecord record);
+  Task<Status> renew_hold(uint64_t timeline);
+  Task<> release_holds();
+  [[nodiscard]] std::set<TenantId> list_dropped_tenants() const;
+  [[nodiscard]] bool has_final_copy(uint64_t timeline) const;
+  Task<StatusOr<bool>> has_restorations();
   void adopt_committed_index();
 
   Cluster& cluster_;
@@ -46,11 +68,22 @@ class BackupRun {
   bool is_index_known_ = true;
   backup::Records records_;
   /// Of all tenants, selected or not.
-  std::set<uint64_t> catalog_timelines_;
+  backup::Records all_records_;
+  /// The timelines that the cluster has, has replaced or has purged.
+  std::set<uint64_t> known_timelines_;
   std::set<uint64_t> archived_timelines_;
+  /// By sealed timeline.
+  std::map<uint64_t, NodeIds> awaited_ids_;
   catalog::Version catalog_version_;
   backup::Copies copies_;
   backup::Copies committed_copies_;
+  backup::Records committed_records_;
+  std::map<TenantId, proto::TenantRecord> last_committed_records_;
+  /// What the batches had when the run began, by unverified timeline.
+  std::map<uint64_t, backup::ChunkLocations> last_chunks_;
+  std::set<uint64_t> verified_timelines_;
+  /// By held timeline.
+  std::map<uint64_t, TimePoint> renewal_times_;
   /// The timelines whose latest copy by this run has succeeded, so that its objects are known to exist.
   std::set<uint64_t> checked_timelines_;
   std::multiset<TimePoint> running_copy_start_times_;
@@ -60,6 +93,7 @@ class BackupRun {
 
 /// Copies the selected tenants once. The report has an error for each timeline that has kept its previous
 /// copy.
-Task<StatusOr<proto::BackupReport>> back_up_once(Cluster* cluster, proto::CreateBackupRequest request);
+Task<StatusOr<proto::BackupReport>> back_up_once(Cluster* cluster, proto::CreateBackupRequest request,
+                                                 std::vector<uint64_t> held_timelines);
 
 }  // namespace baton::controller

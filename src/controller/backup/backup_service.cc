@@ -3,6 +3,7 @@
 #include "common/crypto.h"
 #include "controller/backup/concurrency.h"
 #include "controller/backup/restoration.h"
+#include "controller/backup/tenant_holds.h"
 
 namespace baton::controller {
 namespace {
@@ -62,19 +63,34 @@ Task<> BackupService::announce_changed_jobs() {
 }
 
 Task<StatusOr<proto::BackupReport>> BackupService::create_backup(proto::CreateBackupRequest request) {
+  // This comes first, so that a deleted tenant outlasts every error.
+  CO_ASSIGN_OR_RETURN(
+      const backup::Records held_records,
+      co_await hold_tenants(&cluster_, {request.tenant_names().begin(), request.tenant_names().end()}));
   CO_ASSIGN_OR_RETURN(const backup::Jobs jobs, co_await read_jobs());
   CO_RETURN_IF_ERROR(co_await check_is_other_bucket(request.bucket()));
+  proto::BackupJob job;
+  std::vector<uint64_t> held_timelines;
+  for (const auto& [timeline, record] : held_records) {
+    held_timelines.push_back(timeline);
+    if (record.has_history_end()) job.add_held_timelines(timeline);
+  }
+  CO_RETURN_IF_ERROR(co_await wait_for_archivals(&cluster_, held_records));
   const std::string continuous_name =
       jobs.continuous ? backup::format_bucket_name(jobs.continuous->bucket()) : "";
   const bool is_continuous_bucket = continuous_name == backup::format_bucket_name(request.bucket());
-  if (!request.is_continuous() && !is_continuous_bucket) co_return co_await back_up_once(&cluster_, request);
+  if (!request.is_continuous() && !is_continuous_bucket) {
+    CO_ASSIGN_OR_RETURN(proto::BackupReport report,
+                        co_await back_up_once(&cluster_, request, held_timelines));
+    *report.mutable_held_timelines() = job.held_timelines();
+    co_return report;
+  }
   if (jobs.continuous && !is_continuous_bucket) {
     co_return make_error(StatusCode::kFailedPrecondition,
                          "the cluster has a continuous backup to {}: run `baton backup stop` first",
                          continuous_name);
   }
-  CO_RETURN_IF_ERROR((co_await BackupRun::begin(&cluster_, request.bucket(), {})).status());
-  proto::BackupJob job;
+  CO_RETURN_IF_ERROR((co_await BackupRun::begin(&cluster_, request.bucket(), {}, {})).status());
   job.set_id(generate_random_id());
   *job.mutable_bucket() = request.bucket();
   CO_RETURN_IF_ERROR(co_await call_bucket([&] {
@@ -84,6 +100,7 @@ Task<StatusOr<proto::BackupReport>> BackupService::create_backup(proto::CreateBa
   co_await announce_changed_jobs();
   proto::BackupReport report;
   report.set_job_id(job.id());
+  *report.mutable_held_timelines() = job.held_timelines();
   report.set_time_us(get_unix_time_us());
   co_return report;
 }
@@ -130,6 +147,10 @@ Task<StatusOr<proto::BackupReport>> BackupService::get_status(proto::GetBackupSt
     co_return absl::UnavailableError("the leading controller has not started the continuous backup yet");
   }
   proto::BackupReport report = continuous_backup_ ? continuous_backup_->make_report() : proto::BackupReport();
+  if (jobs.ok() && jobs->continuous && jobs->continuous->id() != report.job_id()) {
+    reload_time_ = {};
+    report.set_is_starting(true);
+  }
   report.set_restoration_count(jobs.ok() ? jobs->restorations.size() : running_restoration_ids_.size());
   if (report.restoration_count() > 0 && !restoration_errors_.empty()) {
     const Status& error = restoration_errors_.begin()->second;

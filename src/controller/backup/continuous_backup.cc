@@ -1,5 +1,7 @@
 #include "controller/backup/continuous_backup.h"
 
+#include "controller/backup/concurrency.h"
+
 namespace baton::controller {
 namespace {
 
@@ -40,7 +42,10 @@ Task<> ContinuousBackup::repeat_step(std::shared_ptr<ContinuousBackup> self,
 
 Task<Status> ContinuousBackup::update_index() {
   if (!run_) {
-    CO_ASSIGN_OR_RETURN(run_, co_await BackupRun::begin(&cluster_, job_.bucket(), {}));
+    CO_ASSIGN_OR_RETURN(
+        run_, co_await BackupRun::begin(&cluster_, job_.bucket(), {},
+                                        {job_.held_timelines().begin(), job_.held_timelines().end()}));
+    spawn(cluster_.node.executor, verify_histories(run_));
     catalog_version_.reset();
     for (auto& [timeline, state] : states_) state = {.is_copying = state.is_copying};
   }
@@ -63,12 +68,23 @@ Task<Status> ContinuousBackup::update_index() {
   co_return status;
 }
 
+Task<> ContinuousBackup::verify_histories(std::shared_ptr<BackupRun> run) {
+  std::vector<uint64_t> timelines;
+  for (const auto& [timeline, record] : run->get_records()) {
+    if (!record.has_history_end()) timelines.push_back(timeline);
+  }
+  co_await run_for_each(timelines.size(), kConcurrentTimelineCount,
+                        [&](size_t index) { return run->verify_history(timelines[index]); });
+}
+
 bool ContinuousBackup::is_copy_due(const proto::TenantRecord& record, const TimelineState& state) const {
   if (state.is_copying || Clock::now() < state.retry_time) return false;
   const auto copy = run_->get_copies().find(record.timeline());
-  if (!state.copy_time || copy == run_->get_copies().end()) return true;
+  if (!state.copy_time || copy == run_->get_copies().end() || !run_->is_verified(record.timeline()))
+    return true;
   const Duration age = Clock::now() - *state.copy_time;
   if (record.has_history_end()) {
+    if (run_->is_short_of_end(record, copy->second)) return true;
     // An archival can await a node for days.
     const Duration time_since_end =
         std::chrono::microseconds(get_unix_time_us() - record.history_end().time_us());
@@ -134,6 +150,10 @@ Task<Status> ContinuousBackup::assign_streams() {
   for (const catalog::TenantPtr& tenant : cluster_.node.catalog->list_tenants()) {
     const proto::StreamPosition position = get_position(tenant->timeline());
     if (position.lsn() == 0 || requests.empty()) continue;
+    if (!run->is_verified(tenant->timeline())) {
+      for (auto& [node_id, request] : requests) request.add_unverified_timelines(tenant->timeline());
+      continue;
+    }
     const auto& node_ids = tenant->shards(0).pageservers();
     const auto node_id =
         std::ranges::find_if(node_ids, [&](const auto& id) { return requests.contains(id); });
@@ -165,10 +185,16 @@ proto::BackupReport ContinuousBackup::make_report() const {
   report.set_job_id(job_.id());
   report.set_bucket_name(backup::format_bucket_name(job_.bucket()));
   report.set_error(std::string((index_error_.ok() ? garbage_error_ : index_error_).message()));
+  report.set_is_starting(!run_);
   // The cached catalog also has the tenants that a failing run has never read.
   backup::Records records = run_ ? run_->get_records() : backup::Records();
   for (const catalog::TenantPtr& tenant : cluster_.node.catalog->list_tenants()) {
     if (tenant->state() == proto::TenantRecord::ACTIVE) records.emplace(tenant->timeline(), *tenant);
+  }
+  // A moved tenant can expire before its command has seen the final copy.
+  for (const uint64_t timeline : job_.held_timelines()) {
+    if (run_ && run_->get_committed_records().contains(timeline))
+      records.emplace(timeline, run_->get_committed_records().at(timeline));
   }
   backup::Copies copies = run_ ? run_->get_committed_copies() : backup::Copies();
   for (const auto& [timeline, record] : records) {
@@ -176,8 +202,9 @@ proto::BackupReport ContinuousBackup::make_report() const {
     proto::TimelineCopy& copy = copies[timeline];
     copy.set_end_lsn(position.lsn());
     copy.set_time_us(position.time_us());
-    *report.add_entries() = backup::describe_copy(
-        record, copy, states_.contains(timeline) ? states_.at(timeline).error : OkStatus());
+    const Status error = states_.contains(timeline) ? states_.at(timeline).error : OkStatus();
+    *report.add_entries() =
+        run_ ? run_->describe_timeline(record, copy, error) : backup::describe_copy(record, copy, error);
   }
   if (run_) report.set_copied_bytes(run_->get_copied_bytes());
   return report;

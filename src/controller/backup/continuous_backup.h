@@ -36,6 +36,8 @@ class ContinuousBackup : public std::enable_shared_from_this<ContinuousBackup> {
   static Task<> repeat_step(std::shared_ptr<ContinuousBackup> self, Task<Status> (ContinuousBackup::*step)(),
                             Duration interval, Status* error);
   Task<Status> update_index();
+  /// Lets the streams start without waiting for the copies, which repeat a failed verification.
+  static Task<> verify_histories(std::shared_ptr<BackupRun> run);
   void start_due_copies();
   [[nodiscard]] bool is_copy_due(const proto::TenantRecord& record, const TimelineState& state) const;
   static Task<> copy_timeline(std::shared_ptr<ContinuousBackup> self, std::shared_ptr<BackupRun> run,

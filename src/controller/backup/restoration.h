@@ -13,4 +13,8 @@ Task<StatusOr<proto::BackupReport>> restore_backup(Cluster* cluster, proto::Rest
 /// Returns DataLoss if only damaged or missing objects remain, of a tenant that is not purged.
 Task<Status> finish_restoration(Cluster* cluster, proto::BackupJob job);
 
+/// Precedes a copy of the restored `timeline`: takes a step to give the cluster's own bucket the WAL of its
+/// restore points. Returns whether no unfinished restoration has more of it.
+Task<StatusOr<bool>> restore_old_wal(Cluster* cluster, uint64_t timeline);
+
 }  // namespace baton::controller

@@ -36,7 +36,7 @@ Task<StatusOr<proto::StreamPositions>> WalStreams::set_streams(proto::SetBackupS
   if (request.job().id() != job_.id()) stop_streams_except({});
   if (request.has_job()) job_ = request.job();
   request_time_ = Clock::now();
-  std::set<uint64_t> timelines;
+  std::set<uint64_t> timelines(request.unverified_timelines().begin(), request.unverified_timelines().end());
   proto::StreamPositions reply;
   for (const proto::StreamPosition& position : request.positions()) {
     timelines.insert(position.timeline());

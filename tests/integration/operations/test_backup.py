@@ -25,21 +25,11 @@ from support.page_store import (
 )
 from support.pgbench_tables import execute_on
 from support.plain_postgres import run_plain_postgres
-from support.second_bucket import SecondBucket, destroy_site, read_bucket_settings, start_empty_site
+from support.second_bucket import destroy_site, read_bucket_settings, start_empty_site
 from support.storage import get_value, run_amcheck, wipe_compute_and_pageservers
 from support.waiting import wait_until
 
 MAX_LOSS_SECONDS = 5
-
-
-@pytest.fixture
-def bucket(tmp_path):
-    bucket = SecondBucket(tmp_path / "bucket")
-    try:
-        bucket.start()
-        yield bucket
-    finally:
-        bucket.destroy()
 
 
 def read_status(cluster):
