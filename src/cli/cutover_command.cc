@@ -99,16 +99,15 @@ Status check_no_later_commits(const ImportStream& stream, const std::string& exp
 }
 
 /// Call it after copy_sequences, because a materialized view can read a sequence.
-Status refresh_views(const ImportStream& stream) {
+Status refresh_views(const ImportStream& stream, const SourceSettings& settings) {
   ASSIGN_OR_RETURN(const std::string view_names, read_populated_views(stream.source_database));
-  ASSIGN_OR_RETURN(const std::string refresh_url,
-                   make_refresh_url(stream.tenant_url, stream.source_database));
   RETURN_IF_ERROR(clear_unpopulated_views(stream.source_database, stream.tenant_url));
-  return refresh_materialized_views(refresh_url, view_names);
+  return refresh_materialized_views(stream.tenant_url, settings, view_names);
 }
 
 Status copy_final_state(const ImportStream& stream, const WriteBlock& block, SchemaComparison& comparison,
-                        const RoleMap& role_map, bool compares_all_tables, Duration timeout) {
+                        const RoleMap& role_map, const SourceSettings& settings, bool compares_all_tables,
+                        Duration timeout) {
   const TimePoint deadline = Clock::now() + timeout;
   RETURN_IF_ERROR(block.begin(deadline));
   RETURN_IF_ERROR(check_no_subscriptions(stream.source_database));
@@ -124,7 +123,7 @@ Status copy_final_state(const ImportStream& stream, const WriteBlock& block, Sch
     RETURN_IF_ERROR(copy_tokens(stream.source_database, /*snapshot_name=*/"", stream.tenant_url));
   RETURN_IF_ERROR(copy_sequences(stream, "true"));
   RETURN_IF_ERROR(adapt_jobs(stream.source_database, stream.tenant_url, role_map));
-  RETURN_IF_ERROR(refresh_views(stream));
+  RETURN_IF_ERROR(refresh_views(stream, settings));
   RETURN_IF_ERROR(block.check_no_open_transactions());
   return check_no_later_commits(stream, applied_lsn, Clock::now() + timeout);
 }
@@ -173,7 +172,8 @@ Status check_all_data_is_published(const ImportStream& stream) {
       object_count);
 }
 
-Status copy_state_back(const ImportStream& stream, const WriteBlock& block, Duration timeout) {
+Status copy_state_back(const ImportStream& stream, const WriteBlock& block, const SourceSettings& settings,
+                       Duration timeout) {
   const TimePoint deadline = Clock::now() + timeout;
   RETURN_IF_ERROR(block.begin(deadline));
   RETURN_IF_ERROR(check_no_subscriptions(stream.source_database));
@@ -181,9 +181,7 @@ Status copy_state_back(const ImportStream& stream, const WriteBlock& block, Dura
   ASSIGN_OR_RETURN(const ChangeMonitor monitor, ChangeMonitor::create(stream, timeout));
   RETURN_IF_ERROR(stream.wait_for_commits(deadline));
   RETURN_IF_ERROR(copy_sequences(stream, kIsNoExtensionMember));
-  ASSIGN_OR_RETURN(const std::string view_names, read_populated_views(stream.source_database));
-  RETURN_IF_ERROR(clear_unpopulated_views(stream.source_database, stream.tenant_url));
-  RETURN_IF_ERROR(refresh_materialized_views(stream.tenant_url, view_names));
+  RETURN_IF_ERROR(refresh_views(stream, settings));
   RETURN_IF_ERROR(compare_idle_tables(stream, /*includes_all_tables=*/true));
   RETURN_IF_ERROR(block.check_no_open_transactions());
   return monitor.check_no_changes();
@@ -206,9 +204,11 @@ Status return_to_source(const ImportStream& import_stream, const std::string& te
         add_context(reverse.enable_subscription(),
                     "cannot use the source (to open it, run the statements that the cutover printed)"));
     RETURN_IF_ERROR(run_interruptibly([&] { return stream.wait_until_current(Clock::now() + timeout); }));
+    ASSIGN_OR_RETURN(const SourceSettings settings,
+                     SourceSettings::read(stream.source_database, stream.tenant_url));
     RETURN_IF_ERROR(block.prepare());
     RETURN_IF_ERROR(run_in_write_block(block, "the tenant", stream.slot_name,
-                                       [&] { return copy_state_back(stream, block, timeout); }));
+                                       [&] { return copy_state_back(stream, block, settings, timeout); }));
   }
   ASSIGN_OR_RETURN(const auto table_names,
                    list_unpublished_extension_tables(stream.source_database, stream.slot_name));
@@ -222,6 +222,7 @@ Status return_to_source(const ImportStream& import_stream, const std::string& te
 }
 
 Status cut_over(ClusterClient& cluster, const CutoverOptions& options) {
+  unset_client_settings();
   ASSIGN_OR_RETURN(const Duration timeout, parse_duration(options.timeout));
   ASSIGN_OR_RETURN(const auto tenant, cluster.find_tenant(options.name));
   ASSIGN_OR_RETURN(const std::string tenant_url, make_import_url(cluster, tenant));
@@ -244,8 +245,12 @@ Status cut_over(ClusterClient& cluster, const CutoverOptions& options) {
   RETURN_IF_ERROR(stream.check_source());
   ASSIGN_OR_RETURN(const RoleMap role_map, stream.read_role_map());
   ASSIGN_OR_RETURN(CatalogReader reader, CatalogReader::create(stream.source_database, tenant_url));
-  SchemaComparison comparison(stream, std::move(reader), role_map);
+  ASSIGN_OR_RETURN(const SourceSettings settings, SourceSettings::read(stream.source_database, tenant_url));
+  SchemaComparison comparison(stream, std::move(reader), role_map, settings);
   RETURN_IF_ERROR(comparison.check_schemas());
+  // The import has accepted a missing locale.
+  RETURN_IF_ERROR(settings.check_availability(/*ignores_locale=*/true));
+  RETURN_IF_ERROR(settings.check_indexes(tenant_url));
   if (!options.is_check_only) RETURN_IF_ERROR(check_no_subscriptions(stream.source_database));
   RETURN_IF_ERROR(stream.wait_until_current(Clock::now() + timeout));
   // A comparison during the write block does not wait for open transactions, and covers the last changes.
@@ -269,7 +274,8 @@ Status cut_over(ClusterClient& cluster, const CutoverOptions& options) {
   const TimePoint start_time = Clock::now();
   if (status.ok() && !options.is_check_only) {
     status = run_in_write_block(block, "the source", stream.slot_name, [&] {
-      RETURN_IF_ERROR(copy_final_state(stream, block, comparison, role_map, !compares_online, timeout));
+      RETURN_IF_ERROR(
+          copy_final_state(stream, block, comparison, role_map, settings, !compares_online, timeout));
       return options.keeps_source_current ? reverse.create_slot() : OkStatus();
     });
   }

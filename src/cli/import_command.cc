@@ -1,5 +1,6 @@
 #include <absl/cleanup/cleanup.h>
 #include <absl/strings/match.h>
+#include <absl/strings/str_split.h>
 #include <fcntl.h>
 #include <unistd.h>
 
@@ -17,6 +18,7 @@
 #include "importer/extensions.h"
 #include "importer/obstacles.h"
 #include "importer/roles.h"
+#include "importer/settings.h"
 #include "importer/stream.h"
 #include "importer/views.h"
 #include "protocol/controller.pb.h"
@@ -147,52 +149,79 @@ Status check_money_format(const SourceDatabase& source_database, const std::stri
                     user, source_sample, tenant_sample, locale);
 }
 
-/// Writes the dump's table of contents to `list_path`, without the refreshes of the materialized views.
-/// pg_restore could run one before that of a view which its function reads.
-Status write_restore_list(const std::filesystem::path& dump_directory,
-                          const std::filesystem::path& list_path) {
+struct Dump {
+  std::filesystem::path directory;
+  /// The tables of extensions whose rows it lacks.
+  std::vector<std::string> filtered_tables;
+};
+
+/// Files with parts of a dump's table of contents.
+struct RestoreLists {
+  std::filesystem::path extension_rows;
+  /// Omits the refreshes of the materialized views. pg_restore could run one before that of a view which its
+  /// function reads.
+  std::filesystem::path other_entries;
+};
+
+StatusOr<RestoreLists> write_restore_lists(const SourceDatabase& source_database, const Dump& dump) {
+  RestoreLists lists = {dump.directory / "extension-rows.list", dump.directory / "other-entries.list"};
   RETURN_IF_ERROR(
-      run_client_program("pg_restore", {"--list", "--file=" + list_path.string(), dump_directory}));
-  ASSIGN_OR_RETURN(const std::string list, read_file(list_path));
-  const std::regex refresh_entry("\n[0-9]+; [0-9]+ [0-9]+ MATERIALIZED VIEW DATA ");
-  return write_file_atomically(list_path, std::regex_replace(list, refresh_entry, "\n; "),
-                               Durability::kUnsynced);
+      run_client_program("pg_restore", {"--list", "--file=" + lists.other_entries.string(), dump.directory}));
+  ASSIGN_OR_RETURN(const std::string contents, read_file(lists.other_entries));
+  ASSIGN_OR_RETURN(const auto extension_table_ids, list_extension_table_ids(source_database));
+  const std::regex data_entry("[0-9]+; [0-9]+ ([0-9]+) (TABLE|MATERIALIZED VIEW) DATA ");
+  std::string extension_rows;
+  std::string other_entries;
+  for (const absl::string_view line : absl::StrSplit(contents, '\n')) {
+    std::cmatch match;
+    std::regex_search(line.data(), line.data() + line.size(), match, data_entry,
+                      std::regex_constants::match_continuous);
+    if (match[2] == "MATERIALIZED VIEW") continue;
+    const bool is_of_extension = std::ranges::count(extension_table_ids, match.str(1)) > 0;
+    (is_of_extension ? extension_rows : other_entries) += std::string(line) + "\n";
+  }
+  RETURN_IF_ERROR(write_file_atomically(lists.extension_rows, extension_rows, Durability::kUnsynced));
+  RETURN_IF_ERROR(write_file_atomically(lists.other_entries, other_entries, Durability::kUnsynced));
+  return lists;
 }
 
-Status restore_dump(const std::string& url, const std::string& refresh_url,
-                    const std::filesystem::path& dump_directory, const std::string& jobs) {
-  const auto restore_sections = [&](const std::string& target_url, std::vector<std::string> arguments) {
-    arguments.insert(arguments.end(), {"--exit-on-error", "--enable-row-security", "--no-tablespaces",
-                                       "--no-subscriptions", "--no-publications", dump_directory});
+/// `load_url` adds the source's settings to `url`.
+Status restore_dump(const SourceDatabase& source_database, const std::string& url,
+                    const std::string& load_url, const Dump& dump, const std::string& jobs) {
+  const auto restore_entries = [&](const std::string& target_url, const std::filesystem::path& list_path,
+                                   std::vector<std::string> arguments) {
+    arguments.insert(arguments.end(),
+                     {"--use-list=" + list_path.string(), "--exit-on-error", "--enable-row-security",
+                      "--no-tablespaces", "--no-subscriptions", "--no-publications", dump.directory});
     return run_with_progress("pg_restore", target_url, std::move(arguments));
   };
+  ASSIGN_OR_RETURN(const RestoreLists lists, write_restore_lists(source_database, dump));
   // In a single run, a job could create a partitioned table's trigger before another one has copied its rows.
-  RETURN_IF_ERROR(restore_sections(url, {"--section=pre-data"}));
-  // This computes the generated columns. `refresh_url` can name a text search configuration of the dump.
-  RETURN_IF_ERROR(restore_sections(refresh_url, {jobs, "--section=data"}));
+  RETURN_IF_ERROR(restore_entries(url, lists.other_entries, {"--section=pre-data"}));
+  // The expressions of other tables can read these rows. Their foreign keys exist, and need the dump's order.
+  RETURN_IF_ERROR(restore_entries(load_url, lists.extension_rows, {"--section=data"}));
+  RETURN_IF_ERROR(copy_extension_tables(source_database, url, dump.filtered_tables));
+  RETURN_IF_ERROR(restore_entries(load_url, lists.other_entries, {jobs, "--section=data"}));
   // Jobs that attach indexes at different levels of one partitioned table can deadlock.
   ASSIGN_OR_RETURN(
       const std::string has_subpartitions,
       run_query(url, "SELECT EXISTS (SELECT FROM pg_class WHERE relkind = 'p' AND relispartition)"));
-  const std::filesystem::path list_path = dump_directory / "post-data.list";
-  RETURN_IF_ERROR(write_restore_list(dump_directory, list_path));
-  return restore_sections(refresh_url, {has_subpartitions == "t" ? "--jobs=1" : jobs, "--section=post-data",
-                                        "--use-list=" + list_path.string()});
+  return restore_entries(load_url, lists.other_entries,
+                         {has_subpartitions == "t" ? "--jobs=1" : jobs, "--section=post-data"});
 }
 
 /// An empty `snapshot_name` lets pg_dump take a snapshot.
-Status dump_source(const SourceDatabase& source_database, const std::string& snapshot_name,
-                   const std::vector<std::string>& excluded_tables,
-                   const std::filesystem::path& dump_directory, const std::string& jobs) {
+Status dump_source(const SourceDatabase& source_database, const std::string& snapshot_name, const Dump& dump,
+                   const std::string& jobs) {
   std::vector<std::string> arguments = {jobs,
                                         "--format=directory",
                                         "--compress=zstd:1",
                                         "--no-sync",
                                         "--quote-all-identifiers",
                                         "--exclude-extension=baton",
-                                        "--file=" + dump_directory.string()};
+                                        "--file=" + dump.directory.string()};
   if (!snapshot_name.empty()) arguments.push_back("--snapshot=" + snapshot_name);
-  for (const std::string& name : excluded_tables) arguments.push_back("--exclude-table-data=" + name);
+  for (const std::string& name : dump.filtered_tables) arguments.push_back("--exclude-table-data=" + name);
   // The hash of an enum value depends on its OID. pg_dump does not look for one in an array, range or record.
   ASSIGN_OR_RETURN(const std::string hashes_containers, run_query(source_database, R"(
     SELECT EXISTS (SELECT FROM pg_partitioned_table JOIN pg_opclass c ON c.oid = ANY (partclass)
@@ -201,22 +230,18 @@ Status dump_source(const SourceDatabase& source_database, const std::string& sna
   return run_with_progress("pg_dump", source_database.get_url(), std::move(arguments));
 }
 
-/// The subscription computes generated columns with the database's settings, so this stores there those of
-/// `refresh_url` that would otherwise have the tenant's default.
-Status store_source_settings(const std::string& url, const std::string& refresh_url,
-                             const proto::TenantRecord& tenant) {
-  for (const std::string name : kInheritedParameters) {
-    if (std::ranges::any_of(tenant.settings(),
-                            [&](const auto& setting) { return absl::EqualsIgnoreCase(setting.first, name); }))
-      continue;
-    ASSIGN_OR_RETURN(const std::string source_value, run_query(refresh_url, "SHOW " + name));
-    ASSIGN_OR_RETURN(const std::string statement, run_query(url, R"(
-      SELECT format('ALTER DATABASE %I SET %I = %L', current_database(), name, $2::text) FROM pg_settings
-      WHERE lower(name) = $1 AND setting <> $2 AND source NOT IN ('database', 'user', 'database user'))",
-                                                            {name, source_value}));
-    if (!statement.empty()) RETURN_IF_ERROR(run_query(url, statement).status());
-  }
-  return OkStatus();
+/// Makes the source's settings the defaults of the tenant's later sessions, unless --set names them.
+Status store_source_settings(const ImportStream& stream, const SourceSettings& settings,
+                             const proto::TenantRecord& tenant, bool follows_source) {
+  // The subscription computes generated columns with the database's settings.
+  ASSIGN_OR_RETURN(const bool has_function_columns, has_generated_function_columns(stream.source_database));
+  const auto is_set_by_option = [&](const std::string& name) {
+    return std::ranges::any_of(
+        tenant.settings(), [&](const auto& setting) { return absl::EqualsIgnoreCase(setting.first, name); });
+  };
+  RETURN_IF_ERROR(
+      settings.store_defaults(stream.tenant_url, follows_source && has_function_columns, is_set_by_option));
+  return settings.check_indexes(stream.tenant_url);
 }
 
 /// Gives the tenant the source's locale and roles. Fails with `obstacles` and those that only the tenant
@@ -230,7 +255,10 @@ StatusOr<RoleScripts> prepare_tenant(const ImportStream& stream, const std::stri
   RETURN_IF_ERROR(run_query(url, fmt::format("ALTER ROLE {} NOLOGIN", kOwnerRole)).status());
   obstacles.add_error(check_extensions(source_database, url));
   obstacles.add_error(check_money_format(source_database, url));
-  obstacles.add_error(make_refresh_url(url, source_database).status());
+  ASSIGN_OR_RETURN(const SourceSettings settings, SourceSettings::read(source_database, url));
+  for (const std::string& description : settings.list_limitations())
+    fmt::print(stderr, "note: {}\n", description);
+  obstacles.add_error(settings.check_availability(options.ignores_locale));
   if (options.follows_source) obstacles.add_error(stream.check_connection());
   ASSIGN_OR_RETURN(const std::string locale_clauses, run_query(source_database, kLocaleQuery));
   ASSIGN_OR_RETURN(RoleScripts role_scripts, read_role_scripts(source_database, tenant_name, role_map));
@@ -245,15 +273,16 @@ StatusOr<RoleScripts> prepare_tenant(const ImportStream& stream, const std::stri
 }
 
 /// Restores the dump while the tenant's roles have the names that they have in it.
-Status restore_with_source_names(const ImportStream& stream, const std::string& refresh_url,
-                                 const RoleMap& role_map, const std::filesystem::path& dump_directory,
-                                 const std::string& jobs) {
+Status restore_with_source_names(const ImportStream& stream, const SourceSettings& settings,
+                                 const RoleMap& role_map, const Dump& dump, const std::string& jobs) {
   const std::string user_parameter = "&user=" + role_map.get_temporary_name(kAdminRole);
   const std::string url = stream.tenant_url + user_parameter;
   ASSIGN_OR_RETURN(Session session, open_session(stream.tenant_url));
   RETURN_IF_ERROR(role_map.assign_source_names(session.get()));
   session.reset();
-  RETURN_IF_ERROR(restore_dump(url, refresh_url + user_parameter, dump_directory, jobs));
+  RETURN_IF_ERROR(restore_dump(stream.source_database, url,
+                               stream.tenant_url + settings.make_restore_options() + user_parameter, dump,
+                               jobs));
   RETURN_IF_ERROR(copy_extension_owners(stream.source_database, url));
   ASSIGN_OR_RETURN(session, open_session(url));
   return role_map.assign_tenant_names(session.get());
@@ -267,12 +296,12 @@ Status copy_database(const ImportStream& stream, const proto::TenantRecord& tena
   ASSIGN_OR_RETURN(const std::string size,
                    run_query(source_database, "SELECT pg_size_pretty(pg_database_size(current_database()))"));
   fmt::print(stderr, "importing {} into tenant {}\n", size, options.name);
-  ASSIGN_OR_RETURN(const std::string refresh_url, make_refresh_url(url, source_database));
-  const std::filesystem::path dump_directory = std::filesystem::path(options.work_directory) /
-                                               ("baton-import-" + encode_hex(generate_random_bytes(6)));
-  const absl::Cleanup remove_dump = [&] { remove_tree(dump_directory).IgnoreError(); };
+  ASSIGN_OR_RETURN(const SourceSettings settings, SourceSettings::read(source_database, url));
+  Dump dump{.directory = std::filesystem::path(options.work_directory) /
+                         ("baton-import-" + encode_hex(generate_random_bytes(6)))};
+  const absl::Cleanup remove_dump = [&] { remove_tree(dump.directory).IgnoreError(); };
   const std::string jobs = fmt::format("--jobs={}", options.job_count);
-  ASSIGN_OR_RETURN(const bool has_function_columns, has_generated_function_columns(source_database));
+  ASSIGN_OR_RETURN(const bool has_generated_values, has_generated_columns(source_database));
   ASSIGN_OR_RETURN(const bool has_tokens, has_token_table(source_database));
   Snapshot snapshot;
   std::string table_versions;
@@ -280,15 +309,15 @@ Status copy_database(const ImportStream& stream, const proto::TenantRecord& tena
     ASSIGN_OR_RETURN(table_versions, read_table_versions(source_database));
     fmt::print(stderr, "creating the slot and publication {} in the source\n", stream.slot_name);
     ASSIGN_OR_RETURN(snapshot, stream.create_slot());
-  } else if (has_function_columns || has_tokens) {
+  } else if (has_generated_values || has_tokens) {
     ASSIGN_OR_RETURN(snapshot, export_snapshot(source_database.get_url()));
   }
   ASSIGN_OR_RETURN(const std::string view_names, read_populated_views(source_database));
   if (has_tokens) RETURN_IF_ERROR(copy_tokens(source_database, snapshot.name, url));
-  ASSIGN_OR_RETURN(const auto filtered_tables, list_filtered_extension_tables(source_database));
-  RETURN_IF_ERROR(dump_source(source_database, snapshot.name, filtered_tables, dump_directory, jobs));
+  ASSIGN_OR_RETURN(dump.filtered_tables, list_filtered_extension_tables(source_database));
+  RETURN_IF_ERROR(dump_source(source_database, snapshot.name, dump, jobs));
   std::vector<ContentDigest> generated_digests;
-  if (has_function_columns) {
+  if (has_generated_values) {
     ASSIGN_OR_RETURN(generated_digests, read_generated_digests(source_database, snapshot.name));
   }
   snapshot.connection.reset();
@@ -300,20 +329,19 @@ Status copy_database(const ImportStream& stream, const proto::TenantRecord& tena
                      run_query(url, "SELECT quote_literal(ARRAY(SELECT token FROM " + source_rows + "))"));
     delete_new_sources = fmt::format("DELETE FROM {} AND token <> ALL ({})", source_rows, names);
   }
-  RETURN_IF_ERROR(restore_with_source_names(stream, refresh_url, role_map, dump_directory, jobs));
+  RETURN_IF_ERROR(restore_with_source_names(stream, settings, role_map, dump, jobs));
   if (has_tokens) RETURN_IF_ERROR(run_query(url, delete_new_sources).status());
-  RETURN_IF_ERROR(copy_extension_tables(source_database, url, filtered_tables));
   RETURN_IF_ERROR(adapt_jobs(source_database, url, role_map));
   RETURN_IF_ERROR(check_generated_columns(url, generated_digests));
-  RETURN_IF_ERROR(refresh_materialized_views(refresh_url, view_names));
+  RETURN_IF_ERROR(refresh_materialized_views(url, settings, view_names));
   fmt::print(stderr, "analyzing\n");
   RETURN_IF_ERROR(run_query(url, "ANALYZE").status());
   for (const std::string& script : role_scripts.after_restore)
     RETURN_IF_ERROR(add_context(run_query(url, script).status(), "cannot copy privileges and settings"));
+  RETURN_IF_ERROR(store_source_settings(stream, settings, tenant, options.follows_source));
   if (options.follows_source) {
     // The copied settings apply to the subscription too.
     RETURN_IF_ERROR(check_money_format(source_database, url));
-    if (has_function_columns) RETURN_IF_ERROR(store_source_settings(url, refresh_url, tenant));
     RETURN_IF_ERROR(
         stream.create_subscription(table_versions, role_scripts.is_default_role_limited, role_map));
   }
@@ -375,6 +403,7 @@ Status create_copy(ClusterClient& cluster, ImportStream& stream, const ImportOpt
 }
 
 Status import_tenant(ClusterClient& cluster, const ImportOptions& options) {
+  unset_client_settings();
   RETURN_IF_ERROR(validate_tenant_name(options.name));
   ASSIGN_OR_RETURN(RoleMap role_map, RoleMap::parse(options.role_mappings));
   RETURN_IF_ERROR(add_context(parse_connection_url(options.source_url).status(), "--from"));

@@ -10,20 +10,26 @@ namespace {
 
 /// Defines `generated_call`: each function outside of PostgreSQL that a stored generated column calls.
 constexpr std::string_view kGeneratedCalls = R"(
-  WITH RECURSIVE generated_call(table_id, column_number, column_name, function_xmin, is_user_defined) AS (
-    SELECT c.oid, attnum, attname, p.xmin,
+  WITH RECURSIVE generated_call(table_id, function_xmin, is_user_defined) AS (
+    SELECT c.oid, p.xmin,
       NOT EXISTS (SELECT FROM pg_depend WHERE (classid, objid, deptype) = (p.tableoid, p.oid, 'e'))
     FROM pg_attrdef JOIN pg_class c ON adrelid = c.oid JOIN pg_attribute a ON (attrelid, attnum) = (adrelid, adnum),
       regexp_matches(adbin::text, ':(?:op)?funcid ([0-9]+)', 'g') AS match JOIN pg_proc p ON p.oid = (match)[1]::oid
     WHERE relkind = 'r' AND relpersistence <> 't' AND to_jsonb(a) ->> 'attgenerated' = 's' AND p.oid >= 16384
       AND NOT EXISTS (SELECT FROM pg_depend WHERE (classid, objid, deptype) = (c.tableoid, c.oid, 'e'))))";
 
-/// Follows kGeneratedCalls. Returns rows of a description, a table and a list of columns, as does
-/// kComparedTablesQuery.
-constexpr std::string_view kGeneratedColumnsQuery = R"(
-  SELECT DISTINCT pg_describe_object('pg_class'::regclass, table_id, column_number), table_id::regclass,
-    quote_ident(column_name)
-  FROM generated_call WHERE is_user_defined)";
+/// Returns rows of a description, a table, a list of columns and the prefix of the table in a query, as does
+/// kComparedTablesQuery. A restore can route a row of a hash-partitioned table to another partition.
+constexpr const char* kGeneratedColumnsQuery = R"(
+  WITH RECURSIVE hashed_partition(id) AS (
+    SELECT inhrelid FROM pg_inherits JOIN pg_partitioned_table ON inhparent = partrelid WHERE partstrat = 'h'
+    UNION SELECT inhrelid FROM pg_inherits JOIN hashed_partition ON inhparent = id)
+  SELECT pg_describe_object(c.tableoid, c.oid, attnum), c.oid::regclass, quote_ident(attname),
+    CASE relkind WHEN 'r' THEN 'ONLY' END
+  FROM pg_attrdef JOIN pg_class c ON adrelid = c.oid JOIN pg_attribute a ON (attrelid, attnum) = (adrelid, adnum)
+  WHERE to_jsonb(a) ->> 'attgenerated' = 's' AND relpersistence <> 't' AND c.oid NOT IN (TABLE hashed_partition)
+    AND (relkind = 'r' OR c.oid IN (SELECT partrelid FROM pg_partitioned_table WHERE partstrat = 'h'))
+    AND NOT EXISTS (SELECT FROM pg_depend WHERE (classid, objid, deptype) = (c.tableoid, c.oid, 'e')))";
 
 /// Follows kGeneratedCalls. A version covers the table's file and the xmin of each catalog row that defines
 /// its values, so it also differs after a schema change that was reverted. A table has no version if its
@@ -52,13 +58,11 @@ constexpr std::string_view kTableVersions = R"(,
       JOIN pg_class c ON table_id = c.oid JOIN pg_namespace n ON relnamespace = n.oid))";
 
 /// Follows kTableVersions. $1 is the result of read_table_versions, $2 the publication, and $3 selects all
-/// tables. A generated column that calls only functions of PostgreSQL follows from the other columns, the
-/// version and the locale.
+/// tables.
 constexpr std::string_view kComparedTablesQuery = R"(
   SELECT format('table %s', id::regclass), id::regclass, (
-    SELECT string_agg(quote_ident(attname), ', ') FROM pg_attribute a
-    WHERE attrelid = id AND attnum > 0 AND NOT attisdropped AND (coalesce(to_jsonb(a) ->> 'attgenerated', '') = ''
-      OR (attrelid, attnum) IN (SELECT table_id, column_number FROM generated_call)))
+    SELECT string_agg(quote_ident(attname), ', ') FROM pg_attribute
+    WHERE attrelid = id AND attnum > 0 AND NOT attisdropped), 'ONLY'
   FROM table_version
   WHERE ((version IN (SELECT unnest($1::text[]))) IS NOT TRUE OR $3::bool AND id NOT IN (
       SELECT objid FROM pg_depend WHERE (classid, deptype) = ('pg_class'::regclass, 'e')))
@@ -84,7 +88,7 @@ constexpr std::string_view kDigestQuery = R"(
   SET extra_float_digits = {}; SET row_security = off;
   SELECT concat(count(*), ' ', sum(('x' || left(md5(convert_to(ROW({})::text,
     CASE getdatabaseencoding() WHEN 'SQL_ASCII' THEN 'SQL_ASCII' ELSE 'UTF8' END)), 15))::bit(60)::bigint))
-  FROM ONLY {})";
+  FROM {} {})";
 constexpr int kExactFloatsVersion = 120000;
 
 StatusOr<Session> open_snapshot_session(const SourceDatabase& source_database,
@@ -104,7 +108,7 @@ StatusOr<std::vector<ContentDigest>> make_digest_queries(PGconn* source, const s
     digest.description = PQgetvalue(rows.get(), row, 0);
     std::erase(digest.description, '"');
     digest.query = fmt::format(kDigestQuery, extra_float_digits, PQgetvalue(rows.get(), row, 2),
-                               PQgetvalue(rows.get(), row, 1));
+                               PQgetvalue(rows.get(), row, 3), PQgetvalue(rows.get(), row, 1));
     digest.table_name = PQgetvalue(rows.get(), row, 1);
   }
   return digests;
@@ -147,16 +151,22 @@ Status begin_snapshot(PGconn* session, const std::string& snapshot_name) {
 }
 
 StatusOr<bool> has_generated_function_columns(const SourceDatabase& source_database) {
-  ASSIGN_OR_RETURN(const std::string first_description,
-                   run_query(source_database, fmt::format("{} {}", kGeneratedCalls, kGeneratedColumnsQuery)));
+  ASSIGN_OR_RETURN(
+      const std::string result,
+      run_query(source_database,
+                fmt::format("{} SELECT bool_or(is_user_defined) FROM generated_call", kGeneratedCalls)));
+  return result == "t";
+}
+
+StatusOr<bool> has_generated_columns(const SourceDatabase& source_database) {
+  ASSIGN_OR_RETURN(const std::string first_description, run_query(source_database, kGeneratedColumnsQuery));
   return !first_description.empty();
 }
 
 StatusOr<std::vector<ContentDigest>> read_generated_digests(const SourceDatabase& source_database,
                                                             const std::string& snapshot_name) {
   ASSIGN_OR_RETURN(const Session source, open_snapshot_session(source_database, snapshot_name));
-  ASSIGN_OR_RETURN(auto digests, make_digest_queries(source.get(), fmt::format("{} {}", kGeneratedCalls,
-                                                                               kGeneratedColumnsQuery)));
+  ASSIGN_OR_RETURN(auto digests, make_digest_queries(source.get(), kGeneratedColumnsQuery));
   for (ContentDigest& digest : digests) {
     ASSIGN_OR_RETURN(digest.digest, run_query(source.get(), digest.query));
   }
@@ -168,7 +178,7 @@ Status check_generated_columns(const std::string& tenant_url, const std::vector<
   if (descriptions.empty()) return OkStatus();
   return make_error(
       StatusCode::kFailedPrecondition,
-      "the functions of these generated columns do not give the values that the source has stored: "
+      "the expressions of these generated columns do not give the values that the source has stored: "
       "{}. In the source, compute them again with an UPDATE of their inputs, or keep them with "
       "ALTER TABLE ... DROP EXPRESSION",
       descriptions);

@@ -24,7 +24,9 @@ Status begin_snapshot(PGconn* session, const std::string& snapshot_name);
 /// a function is only declared IMMUTABLE, and can also be replaced.
 StatusOr<bool> has_generated_function_columns(const SourceDatabase& source_database);
 
-/// Hashes those columns as of the exported snapshot `snapshot_name`.
+StatusOr<bool> has_generated_columns(const SourceDatabase& source_database);
+
+/// Hashes every generated column as of the exported snapshot `snapshot_name`.
 StatusOr<std::vector<ContentDigest>> read_generated_digests(const SourceDatabase& source_database,
                                                             const std::string& snapshot_name);
 

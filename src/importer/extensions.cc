@@ -86,6 +86,10 @@ Status copy_extension_owners(const SourceDatabase& source_database, const std::s
   return statements.empty() ? OkStatus() : run_query(tenant_url, statements).status();
 }
 
+StatusOr<std::vector<std::string>> list_extension_table_ids(const SourceDatabase& source_database) {
+  return list_values(source_database, fmt::format("SELECT id FROM ({}) AS t", kExtensionTables));
+}
+
 StatusOr<std::vector<std::string>> list_filtered_extension_tables(const SourceDatabase& source_database) {
   return list_values(source_database, fmt::format("SELECT name FROM ({}) AS t WHERE row_security_active(id)",
                                                   kExtensionTables));

@@ -16,6 +16,8 @@ Status check_extensions(const SourceDatabase& source_database, const std::string
 /// as pg_partman, back to their owners.
 Status copy_extension_owners(const SourceDatabase& source_database, const std::string& tenant_url);
 
+/// Returns the OIDs of the tables with an extension's user data.
+StatusOr<std::vector<std::string>> list_extension_table_ids(const SourceDatabase& source_database);
 /// Returns the tables with an extension's user data, such as cron.job, that pg_dump refuses because row-level
 /// security applies to the role of --from.
 StatusOr<std::vector<std::string>> list_filtered_extension_tables(const SourceDatabase& source_database);

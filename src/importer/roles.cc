@@ -1,6 +1,6 @@
 #include "importer/roles.h"
 
-#include <algorithm>
+#include <absl/strings/strip.h>
 
 #include "common/ids.h"
 
@@ -300,10 +300,11 @@ StatusOr<SchemaObjects> read_role_objects(PGconn* session, const RoleFilter& fil
   return objects;
 }
 
-bool is_inherited_setting(const std::string& object_name) {
-  return std::ranges::any_of(kInheritedParameters, [&](const char* name) {
-    return object_name == fmt::format("setting {} of all roles in the database", name);
-  });
+std::optional<std::string> get_default_setting_name(const std::string& object_name) {
+  absl::string_view name = object_name;
+  if (!absl::ConsumePrefix(&name, "setting ") || !absl::ConsumeSuffix(&name, " of all roles in the database"))
+    return std::nullopt;
+  return std::string(name);
 }
 
 }  // namespace baton::importer

@@ -1,6 +1,6 @@
 #pragma once
 
-#include <array>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -32,9 +32,6 @@ StatusOr<bool> has_limited_default_role(PGconn* source, const RoleMap& role_map)
 StatusOr<RoleScripts> read_role_scripts(const SourceDatabase& source_database, const std::string& tenant_name,
                                         const RoleMap& role_map);
 
-/// An import can store these parameters in the tenant's database, where the source has them from its server.
-inline constexpr std::array kInheritedParameters = {"timezone", "datestyle", "intervalstyle",
-                                                    "default_text_search_config"};
 inline constexpr const char* kSettingProperty = "value";
 
 struct RoleFilter {
@@ -49,7 +46,7 @@ struct RoleFilter {
 /// Describes what RoleScripts copies, in the source or in the tenant.
 StatusOr<SchemaObjects> read_role_objects(PGconn* session, const RoleFilter& filter);
 
-/// Returns whether that function describes one of kInheritedParameters as `object_name`.
-bool is_inherited_setting(const std::string& object_name);
+/// Returns the parameter's name if that function describes a default of the database as `object_name`.
+std::optional<std::string> get_default_setting_name(const std::string& object_name);
 
 }  // namespace baton::importer

@@ -133,7 +133,9 @@ Status SchemaComparison::check_schemas() {
     }
   }
   for (const auto& [name, tenant_object] : tenant_objects) {
-    if (!source_objects.contains(name) && !is_inherited_setting(name))
+    if (source_objects.contains(name)) continue;
+    const std::optional<std::string> parameter = get_default_setting_name(name);
+    if (!parameter || !settings_.is_inherited(*parameter, tenant_object.properties.at(kSettingProperty)))
       differences.push_back("only the tenant has " + name);
   }
   if (!differences.empty()) return make_difference_error(std::move(differences));

@@ -2,6 +2,7 @@
 
 #include "importer/definitions.h"
 #include "importer/roles.h"
+#include "importer/settings.h"
 #include "importer/stream.h"
 
 namespace baton::importer {
@@ -21,8 +22,11 @@ StatusOr<Session> open_deparse_session(const SourceDatabase& source_database);
 /// Logical replication omits their changes.
 class SchemaComparison {
  public:
-  SchemaComparison(ImportStream stream, CatalogReader reader, RoleMap role_map)
-      : stream_(std::move(stream)), reader_(std::move(reader)), role_map_(std::move(role_map)) {}
+  SchemaComparison(ImportStream stream, CatalogReader reader, RoleMap role_map, SourceSettings settings)
+      : stream_(std::move(stream)),
+        reader_(std::move(reader)),
+        role_map_(std::move(role_map)),
+        settings_(std::move(settings)) {}
 
   /// Fails, naming the differences.
   Status check_schemas();
@@ -38,6 +42,7 @@ class SchemaComparison {
   ImportStream stream_;
   CatalogReader reader_;
   RoleMap role_map_;
+  SourceSettings settings_;
   std::optional<std::string> publication_version_;
   DefinitionComparison definitions_;
 };

@@ -2,7 +2,6 @@
 
 #include <thread>
 
-#include "importer/contents.h"
 #include "importer/secrets.h"
 #include "sql_client/session.h"
 
@@ -23,58 +22,6 @@ Status run_formatted(const std::string& url, const std::string& pattern, const s
   return run_query(url, statement).status();
 }
 
-/// Returns the source's TimeZone, or a name with the same offsets if the tenant lacks that one, such as
-/// localtime.
-StatusOr<std::string> find_equivalent_time_zone(const std::string& tenant_url,
-                                                const SourceDatabase& source_database) {
-  ASSIGN_OR_RETURN(std::string name, run_query(source_database, "SHOW TimeZone"));
-  Status status = run_query(tenant_url, "SELECT set_config('TimeZone', $1, true)", {name}).status();
-  if (status.ok()) return name;
-  if (!absl::IsInvalidArgument(status)) return status;
-  ASSIGN_OR_RETURN(const std::string tenant_names,
-                   run_query(tenant_url, "SELECT array_agg(name) FROM pg_timezone_names"));
-  ASSIGN_OR_RETURN(std::string equivalent_name, run_query(source_database, R"(
-    SELECT name FROM pg_timezone_names WHERE name = ANY ($1::text[]) AND name ~ '/' AND NOT EXISTS (
-      SELECT FROM generate_series(timestamptz '2040-01-01', '1900-01-01', '-5 days') AS instant
-      WHERE instant AT TIME ZONE name <> instant::timestamp) LIMIT 1)",
-                                                          {tenant_names}));
-  if (!equivalent_name.empty()) return equivalent_name;
-  return make_error(StatusCode::kFailedPrecondition,
-                    "the materialized views or generated columns need the source's TimeZone={}, which the "
-                    "tenant lacks: add "
-                    "options=--TimeZone%3DNAME to the URL of --from",
-                    name);
-}
-
-/// Returns the qualified name of the source's default text search configuration, or "" if the database lacks
-/// it.
-StatusOr<std::string> find_text_search_configuration(const std::string& tenant_url,
-                                                     const SourceDatabase& source_database) {
-  ASSIGN_OR_RETURN(const Session source, source_database.open_session());
-  // The parameter's name can be unqualified.
-  const StatusOr<std::string> id = run_query(
-      source.get(),
-      "SET LOCAL search_path TO DEFAULT; SELECT pg_catalog.get_current_ts_config()::pg_catalog.oid");
-  if (absl::IsInvalidArgument(id.status())) return "";
-  RETURN_IF_ERROR(id.status());
-  ASSIGN_OR_RETURN(
-      std::string name,
-      run_query(
-          source.get(),
-          "SELECT format('%s.%I', cfgnamespace::regnamespace, cfgname) FROM pg_ts_config WHERE oid = $1",
-          {*id}));
-  // The dump has those of the other schemas.
-  if (!name.starts_with("pg_catalog.")) return name;
-  Status status = run_query(tenant_url, "SELECT $1::regconfig", {name}).status();
-  if (status.ok()) return name;
-  if (!absl::IsInvalidArgument(status)) return status;
-  return make_error(
-      StatusCode::kFailedPrecondition,
-      "the materialized views or generated columns need the source's default_text_search_config={}, "
-      "which the tenant lacks: add options=--default_text_search_config%3DNAME to the URL of --from",
-      name);
-}
-
 Status subscribe(const ImportStream& stream, std::string_view options) {
   ASSIGN_OR_RETURN(const Session session, open_session(stream.tenant_url));
   return run_secret_statement(session.get(),
@@ -85,26 +32,6 @@ Status subscribe(const ImportStream& stream, std::string_view options) {
 }
 
 }  // namespace
-
-StatusOr<std::string> make_refresh_url(const std::string& import_url, const SourceDatabase& source_database) {
-  ASSIGN_OR_RETURN(const std::string has_views,
-                   run_query(source_database,
-                             "SELECT EXISTS (SELECT FROM pg_class WHERE relkind = 'm' AND relispopulated)"));
-  ASSIGN_OR_RETURN(const bool has_function_columns, has_generated_function_columns(source_database));
-  if (has_views != "t" && !has_function_columns) return import_url;
-  ASSIGN_OR_RETURN(const std::string time_zone, find_equivalent_time_zone(import_url, source_database));
-  ASSIGN_OR_RETURN(const std::string configuration,
-                   find_text_search_configuration(import_url, source_database));
-  ASSIGN_OR_RETURN(const std::string options, run_query(source_database, R"(
-    SELECT string_agg(regexp_replace(encode(convert_to(format(' --%s=%s', name, escaped_value), 'UTF8'), 'hex'),
-                                     '..', E'%\\&', 'g'), '')
-    FROM (VALUES ('TimeZone', $1), ('default_text_search_config', $2), ('DateStyle', current_setting('DateStyle')),
-                 ('IntervalStyle', current_setting('IntervalStyle'))) AS setting(name, value),
-      regexp_replace(value, E'[\\s\\\\]', E'\\\\\\&', 'g') AS escaped_value
-    WHERE value <> '')",
-                                                        {time_zone, configuration}));
-  return import_url + options;
-}
 
 Status disable_event_triggers(PGconn* session) {
   return run_statement(session, R"(

@@ -31,10 +31,6 @@ inline std::string make_import_slot_name(TimelineId timeline) {
   return fmt::format("{}_{}", kImportSubscription, timeline);
 }
 
-/// Adds to the result of make_import_url the source's settings that a materialized view's rows or a generated
-/// column's values can depend on.
-StatusOr<std::string> make_refresh_url(const std::string& import_url, const SourceDatabase& source_database);
-
 /// The source's event triggers would log the session's statements as changes of the application. Does nothing
 /// if the role lacks the privilege.
 Status disable_event_triggers(PGconn* session);

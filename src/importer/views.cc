@@ -1,6 +1,6 @@
 #include "importer/views.h"
 
-#include "sql_client/session.h"
+#include "importer/stream.h"
 
 namespace baton::importer {
 namespace {
@@ -84,6 +84,14 @@ constexpr const char* kConvergeStatement = R"(
     END LOOP;
   END $$)";
 
+/// During `cutover --back`, `url` is that of --from, with the application's timeouts and event triggers.
+StatusOr<Session> open_refresh_session(const std::string& url) {
+  ASSIGN_OR_RETURN(Session session, open_session(url));
+  RETURN_IF_ERROR(run_statement(session.get(), std::string(kNoTimeoutsQuery)).status());
+  RETURN_IF_ERROR(disable_event_triggers(session.get()));
+  return session;
+}
+
 }  // namespace
 
 StatusOr<std::string> read_populated_views(const SourceDatabase& source_database) {
@@ -101,7 +109,7 @@ StatusOr<std::string> read_populated_views(const SourceDatabase& source_database
 Status clear_unpopulated_views(const SourceDatabase& source_database, const std::string& tenant_url) {
   ASSIGN_OR_RETURN(const std::string view_names, run_query(source_database, kViewsQuery, {"false"}));
   if (view_names == "{}") return OkStatus();
-  ASSIGN_OR_RETURN(const Session tenant, open_session(tenant_url));
+  ASSIGN_OR_RETURN(const Session tenant, open_refresh_session(tenant_url));
   ASSIGN_OR_RETURN(const QueryResult statements, run_statement(tenant.get(), R"(
     SELECT format('REFRESH MATERIALIZED VIEW %s WITH NO DATA', oid::regclass)
     FROM unnest($1::text[]) AS name JOIN pg_class ON oid = to_regclass(name) WHERE relispopulated)",
@@ -111,11 +119,14 @@ Status clear_unpopulated_views(const SourceDatabase& source_database, const std:
   return OkStatus();
 }
 
-Status refresh_materialized_views(const std::string& refresh_url, const std::string& view_names) {
-  ASSIGN_OR_RETURN(const Session session, open_session(refresh_url));
-  ASSIGN_OR_RETURN(const std::string settings,
+Status refresh_materialized_views(const std::string& tenant_url, const SourceSettings& settings,
+                                  const std::string& view_names) {
+  if (view_names == "{}") return OkStatus();
+  ASSIGN_OR_RETURN(const Session session, open_refresh_session(tenant_url));
+  RETURN_IF_ERROR(settings.apply_to_session(session.get()));
+  ASSIGN_OR_RETURN(const std::string order,
                    run_query(session.get(), std::string(kInputClause) + kRefreshOrderQuery, {view_names}));
-  for (const char* statement : {settings.c_str(), kRefreshStatement, kConvergeStatement}) {
+  for (const char* statement : {order.c_str(), kRefreshStatement, kConvergeStatement}) {
     RETURN_IF_ERROR(add_context(run_statement(session.get(), statement).status(),
                                 "cannot refresh the materialized views"));
   }

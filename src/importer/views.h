@@ -2,7 +2,7 @@
 
 #include <string>
 
-#include "importer/source_database.h"
+#include "importer/settings.h"
 
 namespace baton::importer {
 
@@ -13,8 +13,9 @@ StatusOr<std::string> read_populated_views(const SourceDatabase& source_database
 /// Makes the materialized views that are unpopulated in the source unpopulated in the tenant.
 Status clear_unpopulated_views(const SourceDatabase& source_database, const std::string& tenant_url);
 
-/// Fills the tenant's `view_names`, which neither the restore nor a subscription does. `refresh_url` is from
-/// make_refresh_url. After a failure, some of them can be unpopulated.
-Status refresh_materialized_views(const std::string& refresh_url, const std::string& view_names);
+/// Fills the tenant's `view_names`, which neither the restore nor a subscription does. After a failure, some
+/// of them can be unpopulated.
+Status refresh_materialized_views(const std::string& tenant_url, const SourceSettings& settings,
+                                  const std::string& view_names);
 
 }  // namespace baton::importer

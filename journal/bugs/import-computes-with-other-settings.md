@@ -1,0 +1,34 @@
+# An import computed indexes, generated columns and views with other settings than the source
+
+## Found by
+
+Independent testers (models) of imports.
+
+## Symptom
+
+An index on a function that depends on the time zone was corrupt after a successful cutover. Generated columns that cast `bytea` or `float8`
+to text had other values, and materialized views that depend on `timezone_abbreviations` or `pg_trgm.similarity_threshold` had other rows.
+
+## Cause
+
+The restore had four settings of the source, and those only if it had a materialized view or a generated column with a user-defined function.
+The database's settings were copied afterwards, and the server's were not. The checksums omitted the other generated columns.
+
+## Fix
+
+`SourceSettings` reads a list of parameters that affect results, and the custom ones that functions and views name. Every restore and refresh
+uses them, and they become the database's defaults. Passing all parameters would include `role` and the timeouts, and `array_nulls = off` would
+corrupt the dump's rows. Every generated column has a checksum.
+
+No value suits an index if roles have different ones, and no catalog says which role has written it. The import and the cutover therefore
+evaluate such indexes with each distinct set of values, and refuse a difference. They do so in the tenant, after the copy, because in the source
+a superuser would run other roles' functions.
+
+## Cost
+
+Imported tenants have the defaults of the source's server. Each generated column is scanned in both databases. A value that another version or
+`--ignore-locale` computes differently is refused. The time was not measured.
+
+## Test
+
+`tests/integration/tenants/test_import_settings.py`, whose tests of settings failed with 0.2.0.

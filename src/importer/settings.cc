@@ -1,0 +1,319 @@
+#include "importer/settings.h"
+
+#include <absl/strings/ascii.h>
+
+#include <algorithm>
+#include <nlohmann/json.hpp>
+
+#include "importer/contents.h"
+#include "importer/schema.h"
+
+namespace baton::importer {
+namespace {
+
+/// Returns the parameters of PostgreSQL and of the bundled extensions that affect results, and the custom
+/// ones that a function or view names. No catalog lists the custom parameters of a server's configuration.
+constexpr const char* kParameterNamesQuery = R"(
+  SELECT unnest('{timezone, timezone_abbreviations, datestyle, intervalstyle, default_text_search_config,
+    extra_float_digits, bytea_output, xmlbinary, xmloption, lc_monetary, lc_numeric, lc_time, array_nulls,
+    standard_conforming_strings, backslash_quote, transform_null_equals, quote_all_identifiers,
+    gin_fuzzy_search_limit, plpgsql.variable_conflict, pg_trgm.similarity_threshold,
+    pg_trgm.word_similarity_threshold, pg_trgm.strict_word_similarity_threshold, hnsw.ef_search, hnsw.iterative_scan,
+    hnsw.max_scan_tuples, ivfflat.probes, ivfflat.iterative_scan, ivfflat.max_probes}'::text[])
+  UNION SELECT lower((match)[1]) FROM (
+      SELECT CASE WHEN to_jsonb(p) ->> 'prosqlbody' ~ ':funcid (2077|3294) ' THEN pg_get_functiondef(oid) ELSE prosrc END
+        FROM pg_proc p WHERE oid >= 16384
+      UNION ALL SELECT pg_get_ruledef(oid) FROM pg_rewrite WHERE oid >= 16384 AND ev_action::text ~ ':funcid (2077|3294) '
+    ) AS definition(text), regexp_matches(text, $$current_setting"? *[(][[:space:]]*'+([[:alnum:]_]+[.][[:alnum:]_.]+)'$$, 'gi') AS match
+    WHERE (match)[1] !~* '^baton(_import)?[.]')";
+
+/// Returns the value of the parameter $1, unless it is an extension's default, and whether the role sets it.
+constexpr const char* kSourceValueQuery = R"(
+  SELECT CASE WHEN $1 !~ '[.]' OR source IS DISTINCT FROM 'default' THEN current_setting($1, true) END,
+    source IS DISTINCT FROM 'client' AND EXISTS (
+      SELECT FROM pg_db_role_setting JOIN pg_roles r ON setrole = r.oid JOIN pg_database d ON setdatabase IN (0, d.oid),
+        unnest(setconfig) AS entry
+      WHERE rolname = session_user AND datname = current_database() AND lower(split_part(entry, '=', 1)) = $1)
+  FROM (SELECT) AS one_row LEFT JOIN pg_settings ON lower(name) = $1::text)";
+
+/// These change how check_indexes would parse an index's expression.
+constexpr std::array kParserParameters = {"array_nulls", "xmloption", "standard_conforming_strings",
+                                          "backslash_quote", "transform_null_equals"};
+
+/// The indexes with an expression that is only declared immutable: a function that is not built in, or a cast
+/// through a value's text.
+constexpr std::string_view kDependentIndexes = R"(
+  SELECT i.* FROM pg_index i JOIN pg_class c ON indrelid = c.oid, concat(indexprs, indpred) AS tree
+  WHERE c.oid >= 16384 AND relkind IN ('r', 'm') AND relispopulated AND relpersistence <> 't' AND indisvalid
+    AND (tree ~ 'COERCEVIAIO' OR EXISTS (
+      SELECT FROM regexp_matches(tree, ':(?:op)?funcid ([0-9]+)', 'g') AS match WHERE (match)[1]::oid >= 16384)))";
+
+/// Returns each one's name, and a query that hashes its entries in a form that no setting affects.
+constexpr std::string_view kIndexDigestsQuery = R"(
+  SELECT indexrelid::regclass, format(
+    'SELECT sum((''x'' || left(md5(record_send(ROW(%s))), 15))::bit(60)::bigint) FROM ONLY %s WHERE %s',
+    concat_ws(', ', 'ctid', pg_get_expr(indexprs, indrelid)), indrelid::regclass,
+    coalesce(pg_get_expr(indpred, indrelid), 'true'))
+  FROM ({}) AS dependent)";
+
+/// $1 and $2 are JSON objects with the source's values and the tenant's defaults. Returns each distinct
+/// deviation from the former that a session gets, whose it is, and its parameters.
+constexpr const char* kDeviationsQuery = R"(
+  WITH stored(role_id, is_of_database, name, value) AS (
+    SELECT setrole, setdatabase <> 0, lower(split_part(entry, '=', 1)), substr(entry, strpos(entry, '=') + 1)
+    FROM pg_db_role_setting JOIN pg_database d ON setdatabase IN (0, d.oid), unnest(setconfig) AS entry
+    WHERE datname = current_database())
+  SELECT deviation, min(description), min(names)
+  FROM (SELECT 0::oid, 'the database' UNION ALL SELECT oid, 'the role ' || rolname FROM pg_roles
+        WHERE (rolcanlogin OR rolname = 'app') AND oid IN (SELECT role_id FROM stored)) AS scope(id, description),
+    LATERAL (
+      SELECT jsonb_object_agg(key, effective_value), string_agg(key, ', ') FROM jsonb_each_text($1::jsonb) AS source,
+        coalesce((SELECT s.value FROM stored s WHERE name = key AND role_id IN (0, id)
+                  ORDER BY role_id DESC, is_of_database DESC LIMIT 1), $2::jsonb ->> key) AS effective_value
+      WHERE effective_value <> source.value) AS settings(deviation, names)
+  WHERE deviation NOTNULL GROUP BY deviation)";
+
+/// Like a login, this skips an invalid value.
+constexpr const char* kApplySettings = R"(
+  DO $$ DECLARE setting record; BEGIN
+    FOR setting IN SELECT * FROM jsonb_each_text(current_setting('baton_import.settings')::jsonb) LOOP
+      BEGIN PERFORM set_config(setting.key, setting.value, false); EXCEPTION WHEN data_exception THEN END;
+    END LOOP;
+  END $$)";
+
+StatusOr<bool> accepts_value(PGconn* tenant, const std::string& name, const std::string& value) {
+  const Status status = run_statement(tenant, "SELECT set_config($1, $2, true)", {name, value}).status();
+  if (!absl::IsInvalidArgument(status)) RETURN_IF_ERROR(status);
+  return status.ok();
+}
+
+/// Returns a name of the tenant with the offsets of the source's TimeZone, such as localtime, or "".
+StatusOr<std::string> find_equivalent_time_zone(PGconn* source, PGconn* tenant) {
+  ASSIGN_OR_RETURN(const std::string tenant_names,
+                   run_query(tenant, "SELECT array_agg(name) FROM pg_timezone_names"));
+  return run_query(source, R"(
+    SELECT name FROM pg_timezone_names WHERE name = ANY ($1::text[]) AND name ~ '/' AND NOT EXISTS (
+      SELECT FROM generate_series(timestamptz '2040-01-01', '1900-01-01', '-5 days') AS instant
+      WHERE instant AT TIME ZONE name <> instant::timestamp) LIMIT 1)",
+                   {tenant_names});
+}
+
+/// Returns the qualified name of the default text search configuration, or "" if the database lacks it.
+StatusOr<std::string> find_text_search_configuration(PGconn* source) {
+  // The parameter's name can be unqualified.
+  const StatusOr<std::string> id = run_query(
+      source, "SET LOCAL search_path TO DEFAULT; SELECT pg_catalog.get_current_ts_config()::pg_catalog.oid");
+  if (absl::IsInvalidArgument(id.status())) return "";
+  RETURN_IF_ERROR(id.status());
+  return run_query(
+      source, "SELECT format('%s.%I', cfgnamespace::regnamespace, cfgname) FROM pg_ts_config WHERE oid = $1",
+      {*id});
+}
+
+/// Replaces `value` by an equivalent one if the tenant needs that. Returns whether it accepts the result.
+StatusOr<bool> translate_value(PGconn* source, PGconn* tenant, const std::string& name, std::string& value) {
+  if (name == "default_text_search_config") {
+    ASSIGN_OR_RETURN(value, find_text_search_configuration(source));
+    // The dump has the configurations of the other schemas.
+    if (!value.starts_with("pg_catalog.")) return true;
+  }
+  ASSIGN_OR_RETURN(const bool is_accepted, accepts_value(tenant, name, value));
+  if (is_accepted || name != "timezone") return is_accepted;
+  ASSIGN_OR_RETURN(const std::string equivalent_name, find_equivalent_time_zone(source, tenant));
+  if (!equivalent_name.empty()) value = equivalent_name;
+  return !equivalent_name.empty();
+}
+
+std::string format_json(const nlohmann::json& object) {
+  return object.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
+}
+
+/// Returns the result or the error of each query of `indexes`, in a session with the settings `values`.
+StatusOr<std::vector<std::string>> compute_index_digests(const std::string& tenant_url,
+                                                         const std::string& snapshot_name,
+                                                         const PGresult* indexes,
+                                                         const nlohmann::json& values) {
+  // A session caches the plans of functions, with constants that depend on its settings.
+  ASSIGN_OR_RETURN(const Session tenant, open_deparse_session(tenant_url));
+  RETURN_IF_ERROR(run_statement(tenant.get(), "SELECT set_config('baton_import.settings', $1, false)",
+                                {format_json(values)})
+                      .status());
+  RETURN_IF_ERROR(run_statement(tenant.get(), kApplySettings).status());
+  std::vector<std::string> digests;
+  for (int row = 0; row < PQntuples(indexes); ++row) {
+    RETURN_IF_ERROR(begin_snapshot(tenant.get(), snapshot_name));
+    const StatusOr<std::string> digest = run_query(tenant.get(), PQgetvalue(indexes, row, 1));
+    if (!absl::IsInvalidArgument(digest.status())) RETURN_IF_ERROR(digest.status());
+    digests.push_back(digest.ok() ? *digest : std::string(digest.status().message()));
+    RETURN_IF_ERROR(run_statement(tenant.get(), "ROLLBACK").status());
+  }
+  return digests;
+}
+
+}  // namespace
+
+void unset_client_settings() {
+  for (const char* name : {"PGTZ", "PGDATESTYLE"}) unsetenv(name);
+}
+
+StatusOr<SourceSettings> SourceSettings::read(const SourceDatabase& source_database,
+                                              const std::string& tenant_url) {
+  SourceSettings result;
+  ASSIGN_OR_RETURN(const auto names, list_values(source_database, kParameterNamesQuery));
+  ASSIGN_OR_RETURN(const bool has_function_columns, has_generated_function_columns(source_database));
+  ASSIGN_OR_RETURN(const Session source, source_database.open_session());
+  ASSIGN_OR_RETURN(const Session tenant, open_session(tenant_url));
+  ASSIGN_OR_RETURN(
+      const std::string has_views_or_indexes,
+      run_query(source.get(),
+                fmt::format("SELECT EXISTS (SELECT FROM pg_class WHERE relkind = 'm' AND relispopulated) "
+                            "OR EXISTS ({})",
+                            kDependentIndexes)));
+  result.has_dependent_results_ = has_function_columns || has_views_or_indexes == "t";
+  for (const std::string& name : names) {
+    const bool is_custom = name.find('.') != std::string::npos;
+    const StatusOr<QueryResult> row = run_statement(source.get(), kSourceValueQuery, {name});
+    const StatusOr<std::string> tenant_value =
+        run_query(tenant.get(), "SELECT current_setting($1, true)", {name});
+    // A function can name a parameter that only superusers can read, or that no session can set.
+    if (is_custom &&
+        (absl::IsInvalidArgument(row.status()) || absl::IsInvalidArgument(tenant_value.status())))
+      continue;
+    RETURN_IF_ERROR(row.status());
+    RETURN_IF_ERROR(tenant_value.status());
+    Setting setting{.name = name,
+                    .value = PQgetvalue(row->get(), 0, 0),
+                    .tenant_value = *tenant_value,
+                    .is_of_role = *PQgetvalue(row->get(), 0, 1) == 't'};
+    if (setting.value.empty()) continue;
+    ASSIGN_OR_RETURN(setting.is_available, translate_value(source.get(), tenant.get(), name, setting.value));
+    if (!setting.value.empty() && (setting.is_available || !is_custom))
+      result.settings_.push_back(std::move(setting));
+  }
+  return result;
+}
+
+std::vector<SourceSettings::Setting> SourceSettings::list_differences() const {
+  std::vector<Setting> differences;
+  std::ranges::copy_if(settings_, std::back_inserter(differences), [](const Setting& setting) {
+    return setting.is_available && setting.value != setting.tenant_value;
+  });
+  return differences;
+}
+
+std::vector<std::string> SourceSettings::list_limitations() const {
+  std::vector<std::string> descriptions;
+  for (const Setting& setting : settings_) {
+    if (!setting.is_available) {
+      descriptions.push_back(fmt::format("the tenant lacks the source's {}={}, and uses {}", setting.name,
+                                         setting.value, setting.tenant_value));
+    } else if (setting.is_of_role) {
+      descriptions.push_back(
+          fmt::format("the role of --from sets {}, which hides the value of the source's server: "
+                      "if other roles need that, pass it with --set",
+                      setting.name));
+    }
+  }
+  return descriptions;
+}
+
+Status SourceSettings::check_availability(bool ignores_locale) const {
+  for (const Setting& setting : settings_) {
+    if (setting.is_available || !has_dependent_results_ ||
+        (ignores_locale && setting.name.starts_with("lc_")))
+      continue;
+    return make_error(
+        StatusCode::kFailedPrecondition,
+        "the materialized views, generated columns or indexes can need the source's {0}={1}, which "
+        "the tenant lacks: add options=--{0}%3DVALUE to the URL of --from",
+        setting.name, setting.value);
+  }
+  return OkStatus();
+}
+
+std::string SourceSettings::make_restore_options() const {
+  std::string options;
+  for (const Setting& setting : list_differences()) {
+    options += fmt::format("%20--{}%3D", setting.name);
+    for (const unsigned char character : setting.value) {
+      if (absl::ascii_isspace(character) || character == '\\') options += "%5C";
+      options += fmt::format("%{:02X}", character);
+    }
+  }
+  // A dump writes a null element as NULL.
+  return options + "%20--array_nulls%3Don";
+}
+
+Status SourceSettings::apply_to_session(PGconn* tenant) const {
+  for (const Setting& setting : settings_) {
+    if (!setting.is_available) continue;
+    RETURN_IF_ERROR(
+        run_statement(tenant,
+                      "SELECT set_config($1, $2, false) WHERE current_setting($1, true) IS DISTINCT FROM $2",
+                      {setting.name, setting.value})
+            .status());
+  }
+  return OkStatus();
+}
+
+Status SourceSettings::store_defaults(const std::string& tenant_url, bool includes_role_values,
+                                      const std::function<bool(const std::string&)>& is_excluded) const {
+  ASSIGN_OR_RETURN(const Session tenant, open_session(tenant_url));
+  for (const Setting& setting : list_differences()) {
+    if (is_excluded(setting.name) || (setting.is_of_role && !includes_role_values)) continue;
+    ASSIGN_OR_RETURN(const std::string statement, run_query(tenant.get(), R"(
+      SELECT format('ALTER DATABASE %I SET %I = %L', datname, $1::text, $2::text) FROM pg_database d
+      WHERE datname = current_database() AND NOT EXISTS (
+        SELECT FROM pg_db_role_setting, unnest(setconfig) AS entry
+        WHERE setdatabase IN (0, d.oid) AND setrole = 0 AND lower(split_part(entry, '=', 1)) = $1))",
+                                                            {setting.name, setting.value}));
+    if (!statement.empty()) RETURN_IF_ERROR(run_statement(tenant.get(), statement).status());
+  }
+  return OkStatus();
+}
+
+bool SourceSettings::is_inherited(const std::string& name, const std::string& value) const {
+  return std::ranges::any_of(settings_, [&](const Setting& setting) {
+    return setting.name == name && (setting.value == value || setting.is_of_role || !setting.is_available);
+  });
+}
+
+Status SourceSettings::check_indexes(const std::string& tenant_url) const {
+  nlohmann::json values = nlohmann::json::object();
+  nlohmann::json tenant_values = nlohmann::json::object();
+  for (const Setting& setting : settings_) {
+    if (!setting.is_available || std::ranges::count(kParserParameters, setting.name) > 0) continue;
+    values[setting.name] = setting.value;
+    tenant_values[setting.name] = setting.tenant_value;
+  }
+  ASSIGN_OR_RETURN(const Session tenant, open_deparse_session(tenant_url));
+  ASSIGN_OR_RETURN(
+      const QueryResult deviations,
+      run_statement(tenant.get(), kDeviationsQuery, {format_json(values), format_json(tenant_values)}));
+  if (PQntuples(deviations.get()) == 0) return OkStatus();
+  ASSIGN_OR_RETURN(const QueryResult indexes,
+                   run_statement(tenant.get(), fmt::format(kIndexDigestsQuery, kDependentIndexes)));
+  if (PQntuples(indexes.get()) == 0) return OkStatus();
+  // The subscription continues meanwhile.
+  ASSIGN_OR_RETURN(const Snapshot snapshot, export_snapshot(tenant_url));
+  ASSIGN_OR_RETURN(const auto expected_digests,
+                   compute_index_digests(tenant_url, snapshot.name, indexes.get(), values));
+  for (int row = 0; row < PQntuples(deviations.get()); ++row) {
+    nlohmann::json other_values = values;
+    other_values.update(nlohmann::json::parse(PQgetvalue(deviations.get(), row, 0)));
+    ASSIGN_OR_RETURN(const auto digests,
+                     compute_index_digests(tenant_url, snapshot.name, indexes.get(), other_values));
+    const auto position = std::ranges::mismatch(digests, expected_digests).in1;
+    if (position == digests.end()) continue;
+    std::string index_name = PQgetvalue(indexes.get(), static_cast<int>(position - digests.begin()), 0);
+    std::erase(index_name, '"');
+    return make_error(
+        StatusCode::kFailedPrecondition,
+        "the index {} has other entries with the settings of {} in the tenant ({}) than with those of "
+        "--from. Give all sessions the same values, or its function a SET clause, and rebuild it",
+        index_name, PQgetvalue(deviations.get(), row, 1), PQgetvalue(deviations.get(), row, 2));
+  }
+  return OkStatus();
+}
+
+}  // namespace baton::importer

@@ -1,0 +1,56 @@
+#pragma once
+
+#include <functional>
+#include <string>
+#include <vector>
+
+#include "importer/source_database.h"
+
+namespace baton::importer {
+
+/// Keeps PGTZ and PGDATESTYLE, which describe the command's machine, out of its sessions.
+void unset_client_settings();
+
+/// The source's values of the parameters that an expression's result can depend on.
+///
+/// Invariant: the tenant computes generated columns, indexes and materialized views with these values, and
+/// its later sessions either have them too, or get the same index entries.
+class SourceSettings {
+ public:
+  /// Reads the values that a session of `source_database` has, and compares them with those of `tenant_url`.
+  static StatusOr<SourceSettings> read(const SourceDatabase& source_database, const std::string& tenant_url);
+
+  /// Describes each value of the source's server that the tenant does not get.
+  [[nodiscard]] std::vector<std::string> list_limitations() const;
+  /// Fails if the source has stored results that can depend on a value which the tenant rejects.
+  [[nodiscard]] Status check_availability(bool ignores_locale) const;
+  /// Returns the text to append to the result of make_import_url, for restoring rows and indexes. It can name
+  /// a text search configuration of the dump.
+  [[nodiscard]] std::string make_restore_options() const;
+  [[nodiscard]] Status apply_to_session(PGconn* tenant) const;
+  /// Makes the values defaults of the tenant's database, unless that has its own or `is_excluded` for the
+  /// parameter's name. Those that only the role of --from has need `includes_role_values`.
+  [[nodiscard]] Status store_defaults(const std::string& tenant_url, bool includes_role_values,
+                                      const std::function<bool(const std::string&)>& is_excluded) const;
+  /// Returns whether store_defaults can have stored `value`.
+  [[nodiscard]] bool is_inherited(const std::string& name, const std::string& value) const;
+  /// Fails if the settings of the tenant's database or of a role would give an index other entries.
+  [[nodiscard]] Status check_indexes(const std::string& tenant_url) const;
+
+ private:
+  struct Setting {
+    /// In lowercase.
+    std::string name;
+    std::string value;
+    std::string tenant_value;
+    bool is_of_role = false;
+    bool is_available = true;
+  };
+
+  [[nodiscard]] std::vector<Setting> list_differences() const;
+
+  std::vector<Setting> settings_;
+  bool has_dependent_results_ = false;
+};
+
+}  // namespace baton::importer

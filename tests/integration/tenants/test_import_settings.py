@@ -1,0 +1,148 @@
+"""An import computes stored results with the settings and extension rows that later sessions have."""
+
+import pytest
+from psycopg.conninfo import make_conninfo
+
+from support.cluster import CLIENT_ENVIRONMENT
+from support.extensions import build_extensions
+from support.imports import start_source
+from support.pgbench_tables import execute_on
+
+# By parameter: a value, and an expression whose text depends on it.
+SETTINGS = {
+    "timezone": ("Asia/Tokyo", "timestamptz '2026-01-01 22:00Z' + $1 * interval '1 hour'"),
+    "timezone_abbreviations": ("India", "extract(epoch FROM ('2026-01-05 12:00:0' || $1 || ' IST')::timestamptz)"),
+    "datestyle": ("German", "date '2026-01-02' + $1"),
+    "intervalstyle": ("iso_8601", "$1 * interval '1 hour'"),
+    "default_text_search_config": ("pg_catalog.german", "to_tsvector('Pakete ' || $1)"),
+    "extra_float_digits": ("0", "$1 * 0.1::float8 + 0.2"),
+    "bytea_output": ("escape", "convert_to('p' || $1, 'UTF8')"),
+    "array_nulls": ("off", "$1"),
+    "pg_trgm.similarity_threshold": ("0.8", "('Anita Sharma' || $1) OPERATOR(public.%) 'Anil Sharma'"),
+    "depot.region": ("north", "current_setting('depot.region', true) || $1"),
+}
+DAY_INDEX = """
+    CREATE FUNCTION get_day(timestamptz) RETURNS date IMMUTABLE LANGUAGE plpgsql AS 'BEGIN RETURN $1::date; END';
+    CREATE TABLE delivery (id int PRIMARY KEY, delivered_at timestamptz DEFAULT '2026-01-01 22:00Z');
+    CREATE INDEX delivery_day ON delivery (get_day(delivered_at))"""
+
+
+def make_schema(kind):
+    schema = "CREATE EXTENSION pg_trgm; CREATE EXTENSION amcheck; CREATE TABLE item (id int PRIMARY KEY, tags text[]);"
+    for index, (_, expression) in enumerate(SETTINGS.values()):
+        call = f"compute_{index}(id)"
+        schema += f"""CREATE FUNCTION compute_{index}(int) RETURNS text IMMUTABLE LANGUAGE plpgsql
+                      AS $$ BEGIN RETURN ({expression})::text; END $$;"""
+        schema += {
+            "index": f"CREATE INDEX ON item ({call});",
+            "generated": f"ALTER TABLE item ADD value_{index} text GENERATED ALWAYS AS ({call}) STORED;",
+            "view": f"CREATE MATERIALIZED VIEW value_{index} AS SELECT id, {call} FROM item;",
+        }[kind]
+    return schema
+
+
+def insert_item(url, item_id):
+    execute_on(url, f"INSERT INTO item VALUES ({item_id}, ARRAY[NULL])")
+    for (name,) in execute_on(url, "SELECT matviewname FROM pg_matviews"):
+        execute_on(url, f"REFRESH MATERIALIZED VIEW {name}")
+
+
+def read_results(url):
+    """Checks the indexes, and returns the stored rows and the results of the expressions."""
+    execute_on(url, "SELECT bt_index_check(indexrelid, true) FROM pg_index WHERE indrelid = 'item'::regclass")
+    sources = ["item"] + [name for (name,) in execute_on(url, "SELECT matviewname FROM pg_matviews")]
+    sources += [f"compute_{index}(1)" for index in range(len(SETTINGS))]
+    return {source: sorted(execute_on(url, f"SELECT to_json(t)::text FROM {source} AS t")) for source in sources}
+
+
+@pytest.mark.parametrize("kind", ["index", "generated", "view"])
+@pytest.mark.parametrize("scope", ["server", "database", "all_roles"])
+def test_results_are_those_of_the_source(shared_cluster, scope, kind):
+    values = {name: value for name, (value, _) in SETTINGS.items()}
+    with start_source(shared_cluster, is_version_15=kind == "index", **(values if scope == "server" else {})) as depot:
+        if scope != "server":
+            target = "DATABASE depot" if scope == "database" else "ROLE ALL"
+            execute_on(depot.url, "".join(f"ALTER {target} SET {name} = '{value}';" for name, value in values.items()))
+        execute_on(depot.url, make_schema(kind))
+        insert_item(depot.url, 1)
+        shared_cluster.run(*depot.make_arguments("import", "--follow"), env={**CLIENT_ENVIRONMENT, "PGTZ": "CET"})
+        assert read_results(depot.get_tenant_url()) == read_results(depot.url)
+
+        insert_item(depot.url, 2)
+        depot.run("cutover")
+        assert read_results(depot.get_tenant_url()) == read_results(depot.url)
+
+
+def test_generated_column_without_a_user_defined_function_is_compared(shared_cluster):
+    with start_source(shared_cluster) as depot:
+        execute_on(
+            depot.url,
+            "CREATE TABLE label (id int PRIMARY KEY, code bytea, text text GENERATED ALWAYS AS (code::text) STORED)",
+        )
+        execute_on(depot.url, "SET bytea_output = escape; INSERT INTO label VALUES (1, 'a')")
+        assert "column text of table public.label" in depot.get_refusal("import")
+        execute_on(depot.url, "UPDATE label SET code = code")
+        depot.run("import", "--follow")
+        execute_on(depot.url, "SET bytea_output = escape; INSERT INTO label VALUES (2, 'b')")
+
+        assert "other rows than the source in table public.label" in depot.get_refusal("cutover")
+
+
+def test_generated_column_of_rows_that_move_to_other_partitions(shared_cluster):
+    schema = """
+        CREATE TYPE region AS ENUM ('north', 'south', 'east', 'west');
+        CREATE TABLE tour (region region, id int, half int GENERATED ALWAYS AS (id / 2) STORED)
+            PARTITION BY HASH (region);"""
+    for index in range(4):
+        schema += f"CREATE TABLE tour_{index} PARTITION OF tour FOR VALUES WITH (MODULUS 4, REMAINDER {index});"
+    schema += (
+        "INSERT INTO tour SELECT region, 2 * id FROM unnest(enum_range(NULL::region)) WITH ORDINALITY r(region, id)"
+    )
+    with start_source(shared_cluster) as depot:
+        execute_on(depot.url, schema)
+        depot.run("import")
+
+        assert execute_on(depot.get_tenant_url(), "SELECT sum(half) FROM tour") == [(10,)]
+
+
+def test_index_that_depends_on_a_setting_of_a_role_is_refused(shared_cluster):
+    with start_source(shared_cluster) as depot:
+        execute_on(depot.url, f"{DAY_INDEX}; CREATE ROLE courier LOGIN SUPERUSER")
+        execute_on(depot.url, "ALTER ROLE courier SET timezone = 'Asia/Tokyo'; ALTER ROLE courier SET datestyle = SQL")
+        courier_url = make_conninfo(depot.url, user="courier")
+        depot.run("import", "--follow")
+        execute_on(courier_url, "INSERT INTO delivery VALUES (1)")
+        expected_text = "index public.delivery_day has other entries with the settings of the role courier"
+        assert expected_text in depot.get_refusal("cutover")
+        shared_cluster.run("tenant", "delete", "depot", "--purge")
+        assert expected_text in depot.get_refusal("import")
+
+        execute_on(depot.url, "ALTER FUNCTION get_day SET timezone = 'Asia/Tokyo'")
+        depot.run("import")
+        assert execute_on(depot.get_tenant_url(), "SHOW timezone") == [("UTC",)]
+
+
+def test_index_that_depends_on_a_setting_of_the_tenant_is_refused(shared_cluster):
+    with start_source(shared_cluster) as depot:
+        execute_on(depot.url, f"{DAY_INDEX}; INSERT INTO delivery VALUES (1)")
+
+        assert "with the settings of the database" in depot.get_refusal("import", "--set=timezone=Asia/Tokyo")
+
+
+def test_rows_of_extensions_precede_those_that_need_them(shared_cluster):
+    build_extensions()
+    schema = """
+        CREATE EXTENSION postgis; CREATE EXTENSION postgis_topology; SELECT topology.CreateTopology('zones', 4326);
+        INSERT INTO spatial_ref_sys (srid, proj4text) VALUES (900001, '+proj=tmerc +lon_0=15 +ellps=GRS80 +units=m');
+        CREATE TABLE parcel (position geometry, grid geometry GENERATED ALWAYS AS (ST_Transform(position, 900001)) STORED);
+        INSERT INTO parcel VALUES (ST_Point(13.4, 52.5, 4326));"""
+    for index in range(20):
+        schema += f"""CREATE TABLE zone_{index} ();
+                      SELECT topology.AddTopoGeometryColumn('zones', 'public', 'zone_{index}', 'area', 'POLYGON');"""
+    with start_source(shared_cluster) as depot:
+        execute_on(depot.url, schema)
+        query = "SELECT grid::text, (SELECT count(*) FROM topology.layer) FROM parcel"
+        for job_count in (1, 4):
+            depot.run("import", f"--jobs={job_count}")
+            assert execute_on(depot.get_tenant_url(), query) == execute_on(depot.url, query)
+            shared_cluster.run("tenant", "delete", "depot", "--purge")
