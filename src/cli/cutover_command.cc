@@ -26,6 +26,7 @@ struct CutoverOptions {
   bool keeps_source_current = false;
   std::string reverse_connection_options;
   bool returns_to_source = false;
+  std::vector<std::string> role_mappings;
 };
 
 /// An apply worker ignores default_transaction_read_only and CONNECTION LIMIT.
@@ -172,13 +173,14 @@ Status check_all_data_is_published(const ImportStream& stream) {
       object_count);
 }
 
-Status copy_state_back(const ImportStream& stream, const WriteBlock& block, const SourceSettings& settings,
-                       Duration timeout) {
+Status copy_state_back(const ImportStream& stream, const WriteBlock& block, SchemaComparison& comparison,
+                       const SourceSettings& settings, Duration timeout) {
   const TimePoint deadline = Clock::now() + timeout;
   RETURN_IF_ERROR(block.begin(deadline));
   RETURN_IF_ERROR(check_no_subscriptions(stream.source_database));
-  RETURN_IF_ERROR(check_all_data_is_published(stream));
   ASSIGN_OR_RETURN(const ChangeMonitor monitor, ChangeMonitor::create(stream, timeout));
+  RETURN_IF_ERROR(check_all_data_is_published(stream));
+  RETURN_IF_ERROR(comparison.compare_objects());
   RETURN_IF_ERROR(stream.wait_for_commits(deadline));
   RETURN_IF_ERROR(copy_sequences(stream, kIsNoExtensionMember));
   RETURN_IF_ERROR(refresh_views(stream, settings));
@@ -187,7 +189,41 @@ Status copy_state_back(const ImportStream& stream, const WriteBlock& block, cons
   return monitor.check_no_changes();
 }
 
-Status return_to_source(const ImportStream& import_stream, const std::string& tenant_name, Duration timeout) {
+StatusOr<RoleMap> find_role_map(const ImportStream& import_stream, const CutoverOptions& options) {
+  ASSIGN_OR_RETURN(const std::optional<RoleMap> stored_map, import_stream.read_role_map());
+  if (stored_map) return *stored_map;
+  fmt::print(stderr,
+             "note: an earlier release has not stored the import's --map-role options, so repeat them\n");
+  ASSIGN_OR_RETURN(RoleMap role_map, RoleMap::parse(options.role_mappings));
+  RETURN_IF_ERROR(avoid_escalation(import_stream.source_database, role_map));
+  RETURN_IF_ERROR(role_map.check_names(import_stream.source_database));
+  return role_map;
+}
+
+/// `stream` leads from the tenant to its former source, and `import_stream` in the other direction.
+Status complete_source(const ImportStream& import_stream, const ImportStream& stream, WriteBlock& block,
+                       const CutoverOptions& options, Duration timeout) {
+  ASSIGN_OR_RETURN(const RoleMap role_map, find_role_map(import_stream, options));
+  ASSIGN_OR_RETURN(CatalogReader reader,
+                   CatalogReader::create(import_stream.source_database, import_stream.tenant_url));
+  ASSIGN_OR_RETURN(SourceSettings source_settings,
+                   SourceSettings::read(import_stream.source_database, import_stream.tenant_url));
+  SchemaComparison comparison(import_stream, std::move(reader), role_map, std::move(source_settings));
+  RETURN_IF_ERROR(run_interruptibly([&] {
+    RETURN_IF_ERROR(check_all_data_is_published(stream));
+    RETURN_IF_ERROR(comparison.compare_objects());
+    return stream.wait_until_current(Clock::now() + timeout);
+  }));
+  ASSIGN_OR_RETURN(const SourceSettings tenant_settings,
+                   SourceSettings::read(stream.source_database, stream.tenant_url));
+  RETURN_IF_ERROR(block.prepare());
+  return run_in_write_block(block, "the tenant", stream.slot_name, [&] {
+    return copy_state_back(stream, block, comparison, tenant_settings, timeout);
+  });
+}
+
+Status return_to_source(const ImportStream& import_stream, const CutoverOptions& options, Duration timeout) {
+  const std::string& tenant_name = options.name;
   const ReverseStream reverse(import_stream);
   const ImportStream& stream = reverse.get_stream();
   ASSIGN_OR_RETURN(const bool is_reversed, reverse.is_prepared());
@@ -203,12 +239,7 @@ Status return_to_source(const ImportStream& import_stream, const std::string& te
     RETURN_IF_ERROR(
         add_context(reverse.enable_subscription(),
                     "cannot use the source (to open it, run the statements that the cutover printed)"));
-    RETURN_IF_ERROR(run_interruptibly([&] { return stream.wait_until_current(Clock::now() + timeout); }));
-    ASSIGN_OR_RETURN(const SourceSettings settings,
-                     SourceSettings::read(stream.source_database, stream.tenant_url));
-    RETURN_IF_ERROR(block.prepare());
-    RETURN_IF_ERROR(run_in_write_block(block, "the tenant", stream.slot_name,
-                                       [&] { return copy_state_back(stream, block, settings, timeout); }));
+    RETURN_IF_ERROR(complete_source(import_stream, stream, block, options, timeout));
   }
   ASSIGN_OR_RETURN(const auto table_names,
                    list_unpublished_extension_tables(stream.source_database, stream.slot_name));
@@ -232,7 +263,7 @@ Status cut_over(ClusterClient& cluster, const CutoverOptions& options) {
                    run_query(tenant_url, "SELECT subslotname FROM pg_subscription WHERE subname = $1",
                              {kImportSubscription}));
   if (options.returns_to_source) {
-    if (subscribed_slot_name != stream.slot_name) return return_to_source(stream, options.name, timeout);
+    if (subscribed_slot_name != stream.slot_name) return return_to_source(stream, options, timeout);
     return make_error(StatusCode::kFailedPrecondition, "tenant {} is not cut over", options.name);
   }
   if (subscribed_slot_name != stream.slot_name) return finish_killed_cutover(stream, options, timeout);
@@ -243,7 +274,8 @@ Status cut_over(ClusterClient& cluster, const CutoverOptions& options) {
                   "printed in another database, such as template1)"));
   WriteBlock& block = *created_block;
   RETURN_IF_ERROR(stream.check_source());
-  ASSIGN_OR_RETURN(const RoleMap role_map, stream.read_role_map());
+  ASSIGN_OR_RETURN(const std::optional<RoleMap> stored_map, stream.read_role_map());
+  const RoleMap role_map = stored_map.value_or(RoleMap());
   ASSIGN_OR_RETURN(CatalogReader reader, CatalogReader::create(stream.source_database, tenant_url));
   ASSIGN_OR_RETURN(const SourceSettings settings, SourceSettings::read(stream.source_database, tenant_url));
   SchemaComparison comparison(stream, std::move(reader), role_map, settings);
@@ -313,10 +345,16 @@ void add_cutover_command(CLI::App& tenant, CommandLine& command_line) {
       ->add_option("--reverse-options", options->reverse_connection_options,
                    "libpq parameters, such as host=NAME, with which the source reaches the tenant")
       ->needs(reverse);
+  CLI::Option* back = command
+                          ->add_flag("--back", options->returns_to_source,
+                                     "After --reverse, stop writes to the tenant and complete the source")
+                          ->excludes(check, reverse);
   command
-      ->add_flag("--back", options->returns_to_source,
-                 "After --reverse, stop writes to the tenant and complete the source")
-      ->excludes(check, reverse);
+      ->add_option("--map-role", options->role_mappings,
+                   "The import's option, if release 0.2.0 ran --reverse")
+      ->type_name("OLD=NEW")
+      ->allow_extra_args(false)
+      ->needs(back);
 }
 
 }  // namespace baton::cli

@@ -17,12 +17,20 @@ constexpr const char* kDropRole = R"(
   DO $$ BEGIN IF to_regrole('baton_reverse') NOTNULL THEN DROP OWNED BY baton_reverse; DROP ROLE baton_reverse; END IF;
   END $$)";
 
+/// Returns the event triggers that this session's statements would fire in the source after the cutover.
+constexpr const char* kFiringTriggersQuery = R"(
+  SELECT string_agg(quote_ident(evtname), ', ') FROM pg_event_trigger
+  WHERE evtevent IN ('ddl_command_start', 'ddl_command_end', 'sql_drop')
+    AND current_setting('event_triggers', true) IS DISTINCT FROM 'off'
+    AND evtenabled::text IN ('A', CASE current_setting('session_replication_role') WHEN 'replica' THEN 'R' ELSE 'O' END)
+    AND (evttags IS NULL OR evttags && '{ALTER SUBSCRIPTION, DROP SUBSCRIPTION, DROP PUBLICATION, REFRESH MATERIALIZED VIEW}'))";
+
 }  // namespace
 
 ReverseStream::ReverseStream(const ImportStream& import_stream)
-    : subscriber_(import_stream.source_database),
-      stream_{SourceDatabase(import_stream.tenant_url), subscriber_.get_url(),
-              import_stream.slot_name + "_reverse"} {}
+    : import_stream_(import_stream),
+      stream_{SourceDatabase(import_stream.tenant_url), import_stream_.source_database.get_url(),
+              import_stream.get_reverse_slot_name()} {}
 
 StatusOr<bool> ReverseStream::is_prepared() const {
   ASSIGN_OR_RETURN(const std::string name,
@@ -32,6 +40,16 @@ StatusOr<bool> ReverseStream::is_prepared() const {
 }
 
 Status ReverseStream::prepare(const std::string& connection_options) const {
+  ASSIGN_OR_RETURN(const Session source, import_stream_.source_database.open_session());
+  RETURN_IF_ERROR(disable_event_triggers(source.get()));
+  ASSIGN_OR_RETURN(const std::string trigger_names, run_query(source.get(), kFiringTriggersQuery));
+  if (!trigger_names.empty()) {
+    return make_error(
+        StatusCode::kFailedPrecondition,
+        "these event triggers could write rows that only the source has, and the role of --from cannot "
+        "suspend them: {}. Disable them in both databases, or use a superuser",
+        trigger_names);
+  }
   // FOR ALL TABLES would refuse an UPDATE of each table that the tenant later gets without a key.
   ASSIGN_OR_RETURN(const std::string table_clause,
                    make_table_clause(stream_.source_database, kIsNoExtensionMember));
@@ -44,8 +62,7 @@ Status ReverseStream::prepare(const std::string& connection_options) const {
       run_statement(tenant.get(), fmt::format(kCreateStatements, stream_.slot_name, table_clause)).status());
   RETURN_IF_ERROR(
       run_secret_statement(tenant.get(), "ALTER ROLE baton_reverse PASSWORD %L", parameters["password"]));
-  ASSIGN_OR_RETURN(const Session source, subscriber_.open_session());
-  RETURN_IF_ERROR(disable_event_triggers(source.get()));
+  RETURN_IF_ERROR(import_stream_.copy_comment_to_reverse_publication());
   return add_context(
       run_secret_statement(source.get(),
                            fmt::format("CREATE SUBSCRIPTION {0} CONNECTION %L PUBLICATION {0} WITH "
@@ -62,11 +79,13 @@ Status ReverseStream::create_slot() const {
 }
 
 Status ReverseStream::enable_subscription() const {
-  return run_without_triggers(subscriber_, fmt::format("ALTER SUBSCRIPTION {} ENABLE", stream_.slot_name));
+  return run_without_triggers(import_stream_.source_database,
+                              fmt::format("ALTER SUBSCRIPTION {} ENABLE", stream_.slot_name));
 }
 
 Status ReverseStream::drop_objects() const {
-  RETURN_IF_ERROR(run_without_triggers(subscriber_, make_drop_subscription_statement(stream_.slot_name)));
+  RETURN_IF_ERROR(run_without_triggers(import_stream_.source_database,
+                                       make_drop_subscription_statement(stream_.slot_name)));
   // The publication goes last, because is_prepared looks for it.
   RETURN_IF_ERROR(run_query(stream_.source_database, kDropRole).status());
   return stream_.drop_slot();

@@ -26,7 +26,7 @@ class ReverseStream {
   [[nodiscard]] Status drop_objects() const;
 
  private:
-  SourceDatabase subscriber_;
+  ImportStream import_stream_;
   ImportStream stream_;
 };
 

@@ -58,7 +58,6 @@ StatusOr<RoleMap> RoleMap::parse(const std::vector<std::string>& arguments) {
 
 StatusOr<RoleMap> RoleMap::decode(const std::string& text) {
   RoleMap role_map;
-  if (text.empty()) return role_map;
   try {
     role_map.names_ = nlohmann::json::parse(absl::HexStringToBytes(text)).get<Names>();
   } catch (const nlohmann::json::exception& error) {

@@ -16,7 +16,7 @@ class RoleMap {
  public:
   /// Parses the values of --map-role, each OLD=NEW.
   static StatusOr<RoleMap> parse(const std::vector<std::string>& arguments);
-  /// Reads the result of `encode`, or an empty map from an empty text.
+  /// Reads the result of `encode`.
   static StatusOr<RoleMap> decode(const std::string& text);
   /// Returns hexadecimal digits.
   [[nodiscard]] std::string encode() const;

@@ -104,11 +104,7 @@ StatusOr<Session> open_deparse_session(const SourceDatabase& source_database) {
   return apply_deparse_settings(source_database.open_session(kDumpApplicationName));
 }
 
-Status SchemaComparison::check_schemas() {
-  Obstacles obstacles;
-  obstacles.add_copy_obstacles(stream_.source_database, role_map_);
-  obstacles.add_follow_obstacles(stream_.source_database);
-  RETURN_IF_ERROR(obstacles.get_status());
+Status SchemaComparison::compare_objects() {
   ASSIGN_OR_RETURN(const Session source, open_deparse_session(stream_.source_database));
   ASSIGN_OR_RETURN(const Session tenant, open_deparse_session(stream_.tenant_url));
   // The source may have revoked everything from its role since the import.
@@ -138,7 +134,15 @@ Status SchemaComparison::check_schemas() {
     if (!parameter || !settings_.is_inherited(*parameter, tenant_object.properties.at(kSettingProperty)))
       differences.push_back("only the tenant has " + name);
   }
-  if (!differences.empty()) return make_difference_error(std::move(differences));
+  return differences.empty() ? OkStatus() : make_difference_error(std::move(differences));
+}
+
+Status SchemaComparison::check_schemas() {
+  Obstacles obstacles;
+  obstacles.add_copy_obstacles(stream_.source_database, role_map_);
+  obstacles.add_follow_obstacles(stream_.source_database);
+  RETURN_IF_ERROR(obstacles.get_status());
+  RETURN_IF_ERROR(compare_objects());
   RETURN_IF_ERROR(check_published_tables(stream_));
   ASSIGN_OR_RETURN(const std::string version, read_publication_version(stream_));
   // The checksums since the previous call do not cover what the publication omitted after them.

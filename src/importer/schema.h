@@ -29,6 +29,8 @@ class SchemaComparison {
         settings_(std::move(settings)) {}
 
   /// Fails, naming the differences.
+  Status compare_objects();
+  /// Also fails if the import's subscription could miss a change.
   Status check_schemas();
 
  private:

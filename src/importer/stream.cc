@@ -122,11 +122,18 @@ Status ImportStream::create_subscription(const std::string& table_versions, bool
                        comment);
 }
 
-StatusOr<RoleMap> ImportStream::read_role_map() const {
+Status ImportStream::copy_comment_to_reverse_publication() const {
+  ASSIGN_OR_RETURN(const std::string comment, read_initial_table_versions());
+  return run_formatted(tenant_url, fmt::format("COMMENT ON PUBLICATION {} IS %L", get_reverse_slot_name()),
+                       comment);
+}
+
+StatusOr<std::optional<RoleMap>> ImportStream::read_role_map() const {
   ASSIGN_OR_RETURN(const std::string comment, read_initial_table_versions());
   ASSIGN_OR_RETURN(const std::string text,
                    run_query(tenant_url, "SELECT substring($1::text FROM $2 || '([0-9a-f]*)')",
                              {comment, kRoleMapPrefix}));
+  if (text.empty()) return std::nullopt;
   return RoleMap::decode(text);
 }
 
@@ -136,11 +143,12 @@ StatusOr<bool> ImportStream::was_default_role_limited() const {
 }
 
 StatusOr<std::string> ImportStream::read_initial_table_versions() const {
-  return run_query(
-      tenant_url,
-      "SELECT coalesce(max(comment), '{}') FROM pg_subscription, obj_description(oid, 'pg_subscription') "
-      "AS comment WHERE subname = $1 AND comment ^@ '{'",
-      {kImportSubscription});
+  return run_query(tenant_url, R"(
+    SELECT coalesce(max(comment), '{}') FROM (
+      SELECT obj_description(oid, 'pg_subscription') FROM pg_subscription WHERE subname = $1
+      UNION ALL SELECT obj_description(oid, 'pg_publication') FROM pg_publication WHERE pubname = $2) AS stored(comment)
+    WHERE comment ^@ '{')",
+                   {kImportSubscription, get_reverse_slot_name()});
 }
 
 Status ImportStream::check_source() const {

@@ -3,6 +3,7 @@
 #include <libpq-fe.h>
 
 #include <memory>
+#include <optional>
 #include <string>
 
 #include "common/ids.h"
@@ -71,7 +72,11 @@ struct ImportStream {
   /// The tenant has the contents of that snapshot. `table_versions` is from read_table_versions.
   [[nodiscard]] Status create_subscription(const std::string& table_versions, bool is_default_role_limited,
                                            const RoleMap& role_map) const;
-  [[nodiscard]] StatusOr<RoleMap> read_role_map() const;
+  [[nodiscard]] std::string get_reverse_slot_name() const { return slot_name + "_reverse"; }
+  /// Lets the following methods work after the subscription is dropped, while the reverse publication exists.
+  [[nodiscard]] Status copy_comment_to_reverse_publication() const;
+  /// Returns nothing if an earlier release has not stored the map.
+  [[nodiscard]] StatusOr<std::optional<RoleMap>> read_role_map() const;
   [[nodiscard]] StatusOr<bool> was_default_role_limited() const;
   /// Returns a superset of `table_versions`, or an empty array if an earlier release has created the
   /// subscription.

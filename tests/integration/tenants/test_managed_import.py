@@ -280,9 +280,8 @@ def test_reverse_replication_lets_the_clients_go_back(shared_cluster, start_sour
             wait_until(lambda: count_history_rows(source.provider_url) > row_count + 20, "reversed transactions")
         execute_on(make_conninfo(source.url, dbname="template1"), next(line for line in lines if "READ WRITE" in line))
         source.query_tenant("CREATE TABLE later ()")
-        assert "own settings again: the source lacks the rows of public.later" in source.get_refusal(
-            "cutover", "--back"
-        )
+        message = source.get_refusal("cutover", "--back")
+        assert "the source lacks the rows of public.later" in message and "stopping writes" not in message
         source.query_tenant("DROP TABLE later; SELECT lo_create(7)")
         assert "has 1 large objects" in source.get_refusal("cutover", "--back")
         source.query_tenant("SELECT lo_unlink(7)")

@@ -1,0 +1,82 @@
+"""`cutover --back` has the checks and the session settings of the forward cutover."""
+
+import pytest
+
+from support.imports import start_source
+from support.pgbench_tables import execute_on
+
+SCHEMA = """
+    CREATE ROLE clerk; CREATE TABLE salary (id int PRIMARY KEY, code text); GRANT SELECT ON salary TO clerk;
+    CREATE TABLE scan (year int PRIMARY KEY) PARTITION BY LIST (year);
+    CREATE TABLE old_scan PARTITION OF scan DEFAULT; INSERT INTO scan VALUES (2020)"""
+# Each statement, and a part of the line that reports it.
+CHANGES = {
+    "REVOKE SELECT ON salary FROM clerk": "only the source has GRANT SELECT ON table public.salary TO clerk",
+    "ALTER TABLE salary ENABLE ROW LEVEL SECURITY": "table public.salary: relrowsecurity",
+    "CREATE POLICY no_rows ON salary USING (false)": "only the tenant has policy no_rows",
+    "ALTER TABLE salary ADD UNIQUE (code)": "constraint salary_code_key",
+    "DROP TABLE old_scan": "only the source has table public.old_scan",
+    "ALTER ROLE clerk LOGIN": "role clerk: rolcanlogin",
+    "ALTER DATABASE depot SET timezone = 'Asia/Tokyo'": "setting timezone",
+}
+DDL_LOG = """
+    CREATE FUNCTION log_ddl() RETURNS event_trigger LANGUAGE plpgsql AS
+        'BEGIN INSERT INTO public.ddl_log (tag) VALUES (tg_tag); END';
+    CREATE EVENT TRIGGER log_ddl ON ddl_command_end EXECUTE FUNCTION log_ddl()"""
+
+
+@pytest.mark.parametrize("is_superuser", [False, True])
+def test_return_refuses_the_changes_that_the_source_lacks(shared_cluster, is_superuser):
+    with start_source(shared_cluster, is_superuser, is_version_15=is_superuser) as depot:
+        execute_on(depot.url, SCHEMA)
+        depot.run("import", "--follow", "--map-role=postgres=app")
+        depot.cut_over_and_reopen_source()
+        execute_on(depot.get_tenant_url(), ";".join(CHANGES))
+
+        message = depot.get_refusal("cutover", "--back")
+        assert [text for text in CHANGES.values() if text not in message] == [], message
+        assert "stopping writes" not in message
+        execute_on(depot.url, ";".join(CHANGES))
+        assert "has all data" in depot.run("cutover", "--back")
+
+
+def test_return_takes_the_map_of_roles_that_an_earlier_release_has_not_stored(shared_cluster):
+    with start_source(shared_cluster, is_superuser=False) as depot:
+        execute_on(depot.url, SCHEMA)
+        depot.run("import", "--follow", "--map-role=clerk=reader")
+        depot.cut_over_and_reopen_source()
+        [(publication_name,)] = execute_on(depot.get_tenant_url(), "SELECT pubname FROM pg_publication")
+        execute_on(depot.get_tenant_url(), f"COMMENT ON PUBLICATION {publication_name} IS NULL")
+
+        message = depot.get_refusal("cutover", "--back")
+        assert "--map-role" in message and "only the tenant has role reader" in message
+        assert "has all data" in depot.run("cutover", "--back", "--map-role=clerk=reader")
+
+
+def test_return_has_no_timeouts_and_fires_no_event_triggers(shared_cluster):
+    with start_source(shared_cluster) as depot:
+        execute_on(
+            depot.url,
+            f"""CREATE TABLE ddl_log (id serial PRIMARY KEY, tag text);
+                CREATE MATERIALIZED VIEW report AS SELECT current_setting('statement_timeout');
+                {DDL_LOG}; ALTER DATABASE depot SET statement_timeout = '10min'""",
+        )
+        depot.run("import", "--follow")
+        depot.cut_over_and_reopen_source()
+        depot.run("cutover", "--back")
+
+        assert execute_on(depot.url, "SELECT *, (SELECT count(*) FROM ddl_log) FROM report") == [("0", 0)]
+
+
+def test_reverse_cutover_names_event_triggers_that_it_cannot_suspend(shared_cluster):
+    with start_source(shared_cluster, is_superuser=False) as depot:
+        execute_on(depot.url, "CREATE TABLE ddl_log (id serial PRIMARY KEY, tag text)")
+        execute_on(depot.superuser_url, DDL_LOG)
+        depot.run("import", "--follow")
+
+        message = depot.get_refusal("cutover", "--reverse")
+        assert "cannot suspend them: log_ddl" in message and "stopping writes" not in message
+        for url in (depot.superuser_url, depot.get_tenant_url()):
+            execute_on(url, "ALTER EVENT TRIGGER log_ddl DISABLE")
+        depot.cut_over_and_reopen_source()
+        assert "has all data" in depot.run("cutover", "--back")
