@@ -134,7 +134,8 @@ def test_rows_of_extensions_precede_those_that_need_them(shared_cluster):
     schema = """
         CREATE EXTENSION postgis; CREATE EXTENSION postgis_topology; SELECT topology.CreateTopology('zones', 4326);
         INSERT INTO spatial_ref_sys (srid, proj4text) VALUES (900001, '+proj=tmerc +lon_0=15 +ellps=GRS80 +units=m');
-        CREATE TABLE parcel (position geometry, grid geometry GENERATED ALWAYS AS (ST_Transform(position, 900001)) STORED);
+        CREATE TABLE parcel (position geometry,
+            grid geometry GENERATED ALWAYS AS (ST_Transform(position, 900001)) STORED);
         INSERT INTO parcel VALUES (ST_Point(13.4, 52.5, 4326));"""
     for index in range(20):
         schema += f"""CREATE TABLE zone_{index} ();
