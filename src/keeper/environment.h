@@ -89,7 +89,7 @@ class ControlPlane {
   /// Returns an empty record if there is none. The read is linearizable.
   virtual StatusOr<proto::WitnessRecord> read_witness_record(const std::string& keeper_id) = 0;
   /// Writes this keeper's record, whose last marker is the current one. Never replaces a later record, even
-  /// if the request is delayed.
+  /// if the request is delayed. Returns AlreadyExists if the record has a later incarnation.
   virtual Status write_witness_record(const proto::WitnessRecord& record) = 0;
   /// Returns a list that includes every change made before the call.
   virtual StatusOr<std::vector<proto::TenantRecord>> list_tenants() = 0;
@@ -136,6 +136,8 @@ class Environment {
 
   /// The journal is unusable, so the keeper acknowledges nothing further. The process must exit.
   virtual void report_fatal_error(const Status& error) = 0;
+  /// Another process has used this keeper's identifier. This one must exit, and the next checks the disk again.
+  virtual void exit_as_superseded(const Status& evidence) = 0;
 
   /// Runs the blocking `work` on another thread, then `finish` with its result on the keeper's.
   template <class Work, class Finish>

@@ -22,6 +22,12 @@ Task<> notify_peer(rpc::Client* client, std::string address, proto::UploadProgre
   if (connection.ok()) (*connection)->send(progress);
 }
 
+[[noreturn]] void exit_process(std::string_view reason, const Status& error) {
+  spdlog::critical("{}, so this keeper exits: {}", reason, error);
+  spdlog::default_logger()->flush();
+  std::_Exit(EXIT_FAILURE);
+}
+
 }  // namespace
 
 NodeEnvironment::NodeEnvironment(node::Node& node, std::function<bool(TimelineId)> is_log_cold)
@@ -109,9 +115,11 @@ void NodeEnvironment::send_upload_progress(const proto::NodeAddress& peer, proto
 }
 
 void NodeEnvironment::report_fatal_error(const Status& error) {
-  spdlog::critical("the journal is unusable, so this keeper exits: {}", error);
-  spdlog::default_logger()->flush();
-  std::_Exit(EXIT_FAILURE);
+  exit_process("the journal is unusable", error);
+}
+
+void NodeEnvironment::exit_as_superseded(const Status& evidence) {
+  exit_process("another process has used this keeper's id", evidence);
 }
 
 }  // namespace baton::keeper

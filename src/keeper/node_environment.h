@@ -39,6 +39,7 @@ class NodeEnvironment : public Environment {
                  PayloadReplyHandler<proto::FetchWalReply> handler) override;
   void send_upload_progress(const proto::NodeAddress& peer, proto::UploadProgress progress) override;
   void report_fatal_error(const Status& error) override;
+  void exit_as_superseded(const Status& evidence) override;
 
  private:
   node::Node& node_;

@@ -32,9 +32,7 @@ Status write_stored_record(object_store::ObjectStore& bucket, const std::string&
   ASSIGN_OR_RETURN(const StoredRecord stored, read_stored_record(bucket, key));
   for (const proto::DiskMarker& marker : stored.record.markers()) {
     if (marker.incarnation() <= record.markers(0).incarnation()) continue;
-    return make_error(StatusCode::kFailedPrecondition,
-                      "{} has the later incarnation {}: another process uses this keeper's identifier", key,
-                      marker.incarnation());
+    return make_error(StatusCode::kAlreadyExists, "{} has the later incarnation {}", key, marker.incarnation());
   }
   return bucket.put_conditionally(key, encode_stored_message(record), stored.etag).status();
 }
@@ -86,6 +84,7 @@ void BucketWitness::write_record(const proto::DiskMarker& marker) {
         return write_stored_record(*bucket, key, record);
       },
       [this, record](const Status& status) {
+        if (absl::IsAlreadyExists(status)) store_.exit_as_superseded(status);
         if (!finish_request(status)) return;
         exclusions_.handle_write(Witness::kBucket, record.exclusions());
         run_next_step();

@@ -231,8 +231,10 @@ void DiskVerifier::write_marker() {
         return control_plane->write_witness_record(record);
       },
       [this, record, request_time, removes_other_disks](const Status& status) {
+        if (absl::IsAlreadyExists(status)) store_.exit_as_superseded(status);
         if (!finish_request(status)) return;
         published_marker_ = *record.markers().rbegin();
+        store_.mark_incarnation_published();
         has_other_disks_in_etcd_ = record.markers_size() > 1;
         const bool is_first = step_ == Step::kWriteFirstMarker;
         if (is_first) step_ = Step::kListTenants;

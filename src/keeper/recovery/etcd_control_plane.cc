@@ -1,7 +1,6 @@
 #include "keeper/recovery/etcd_control_plane.h"
 
 #include "catalog/timeline_records.h"
-#include "consensus/recovery.h"
 
 namespace baton::keeper {
 namespace {
@@ -32,9 +31,8 @@ Status EtcdControlPlane::write_witness_record(const proto::WitnessRecord& record
     // An earlier write whose reply was lost has taken effect.
     ASSIGN_OR_RETURN(const proto::WitnessRecord stored_record, read_witness_record(keeper_id_));
     for (const proto::DiskMarker& stored_marker : stored_record.markers()) {
-      if (!consensus::is_marker_behind(*record.markers().rbegin(), stored_marker)) continue;
-      return make_error(StatusCode::kFailedPrecondition,
-                        "{} has the later incarnation {}: another process uses this keeper's identifier", key,
+      if (stored_marker.incarnation() <= record.markers().rbegin()->incarnation()) continue;
+      return make_error(StatusCode::kAlreadyExists, "{} has the later incarnation {}", key,
                         stored_marker.incarnation());
     }
     revision = etcd_->put(key, value, revision_);

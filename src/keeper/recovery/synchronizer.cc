@@ -279,7 +279,7 @@ void Synchronizer::adopt_peer_positions(Sync& sync) {
 
 void Synchronizer::check_recovery(Sync& sync) {
   Log& log = *sync.log;
-  if (log.is_active() || log.checkpoint_segment_id == 0) return;
+  if (log.is_active() || log.checkpoint_segment_id == 0 || store_.is_superseded()) return;
   switch (prover_.evaluate_answers(log, sync.peers, sync.proof)) {
     case LogProver::Outcome::kWaiting:
       break;

@@ -59,7 +59,7 @@ Status LogStore::open() {
   if (tail.is_ambiguous) spdlog::error("the journal is damaged after batch {}", tail.sequence);
   if (may_lack_metadata_) state_.set_has_all_logs(false);
   // This is the first record, so that no batch extends the previous incarnation of a rolled-back disk.
-  start_incarnation(get_incarnation(options_.keeper_id));
+  start_incarnation(std::max(get_incarnation(options_.keeper_id), state_.superseding_incarnation()));
   save_state();
   if (!may_lack_metadata_) return OkStatus();
 
@@ -217,6 +217,12 @@ void LogStore::merge_incarnations(const google::protobuf::Map<std::string, uint6
   std::vector<std::string> changed_keeper_ids;
   for (const auto& [keeper_id, incarnation] : incarnations) {
     if (incarnation <= get_incarnation(keeper_id)) continue;
+    if (keeper_id == options_.keeper_id && has_used_incarnation()) {
+      state_.set_superseding_incarnation(std::max(state_.superseding_incarnation(), incarnation));
+      exit_as_superseded(make_error(StatusCode::kAlreadyExists, "{} has the later incarnation {}", keeper_id,
+                                    incarnation));
+      continue;
+    }
     (*state_.mutable_incarnations())[keeper_id] = incarnation;
     if (keeper_id == options_.keeper_id) start_incarnation(incarnation);
     changed_keeper_ids.push_back(keeper_id);
@@ -226,6 +232,21 @@ void LogStore::merge_incarnations(const google::protobuf::Map<std::string, uint6
   // The iteration order of a protobuf map varies between runs.
   std::ranges::sort(changed_keeper_ids);
   for (const std::string& keeper_id : changed_keeper_ids) handlers_.handle_incarnation_change(keeper_id);
+}
+
+bool LogStore::has_used_incarnation() const {
+  return is_incarnation_published_ || is_superseded_ ||
+         std::ranges::any_of(logs_, [](const auto& entry) { return entry.second->is_verified(); });
+}
+
+void LogStore::exit_as_superseded(const Status& evidence) {
+  if (std::exchange(is_superseded_, true)) return;
+  for (const auto& [timeline, log] : logs_) {
+    log->verification = Verification::kNone;
+    handlers_.handle_metadata_change(*log);
+  }
+  save_state();
+  journal_->run_when_durable([this, evidence] { environment_.exit_as_superseded(evidence); });
 }
 
 proto::DiskMarker LogStore::get_durable_marker() const {

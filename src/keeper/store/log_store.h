@@ -71,8 +71,14 @@ class LogStore {
   [[nodiscard]] uint64_t get_incarnation(const std::string& keeper_id) const;
   /// Gives this keeper an incarnation above `known_incarnation`. The caller saves the state.
   void start_incarnation(uint64_t known_incarnation);
-  /// Adopts and saves the greater incarnations. One above this keeper's own makes it choose a higher one.
+  /// Adopts and saves the greater incarnations. One above this keeper's own makes it choose a higher one, or
+  /// exit if it has used its own: the checks of the disk run once, and may predate that other process.
   void merge_incarnations(const google::protobuf::Map<std::string, uint64_t>& incarnations);
+  /// Records that etcd has a marker of this process.
+  void mark_incarnation_published() { is_incarnation_published_ = true; }
+  /// Makes every log inactive at once, and ends the process once the keeper state is durable.
+  void exit_as_superseded(const Status& evidence);
+  [[nodiscard]] bool is_superseded() const { return is_superseded_; }
   [[nodiscard]] proto::DiskMarker get_durable_marker() const;
   /// The segment of the latest durable keeper state.
   [[nodiscard]] uint64_t get_state_segment_id() const { return state_segment_id_; }
@@ -92,6 +98,7 @@ class LogStore {
   Status apply_record(const Record& record, const SegmentSpan& span);
   void apply_checkpoint(Log& log, proto::LogCheckpoint& checkpoint, const SegmentSpan& span);
   void apply_progress(Log& log, const proto::LogProgress& progress);
+  [[nodiscard]] bool has_used_incarnation() const;
   void finish_batch();
   void update_readable_lsn(Log& log);
   void append_record(const Record& record);
@@ -113,6 +120,8 @@ class LogStore {
   /// No digest has matched since the last damage, and the logs are not yet queued as stale.
   bool may_lack_metadata_ = false;
   bool has_local_markers_ = false;
+  bool is_incarnation_published_ = false;
+  bool is_superseded_ = false;
   /// Empty during replay.
   std::optional<Journal> journal_;
   /// The logs that the current batch extended, and those that it has a checkpoint of.

@@ -164,6 +164,10 @@ void SimulatedHost::report_fatal_error(const Status& error) {
   if (handle_fatal_error) schedule({}, handle_fatal_error);
 }
 
+void SimulatedHost::exit_as_superseded(const Status& /*evidence*/) {
+  schedule({}, [this] { start(); });
+}
+
 StatusOr<proto::WitnessRecord> SimulatedHost::read_witness_record(const std::string& keeper_id) {
   RETURN_IF_ERROR(begin_control_plane_request());
   return cluster_.find_host(keeper_id).witness_record;

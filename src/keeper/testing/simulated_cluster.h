@@ -75,6 +75,8 @@ class SimulatedHost : public SimulatedProcess, public Environment, public Contro
                  PayloadReplyHandler<proto::FetchWalReply> handler) override;
   void send_upload_progress(const proto::NodeAddress& peer, proto::UploadProgress progress) override;
   void report_fatal_error(const Status& error) override;
+  /// Restarts the process, as a service manager does.
+  void exit_as_superseded(const Status& evidence) override;
 
   StatusOr<proto::WitnessRecord> read_witness_record(const std::string& keeper_id) override;
   Status write_witness_record(const proto::WitnessRecord& record) override;
