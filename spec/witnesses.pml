@@ -38,10 +38,18 @@ bit is_clean_shutdown[2];
 /* By peer. */
 byte peer_claims[2], peer_markers[2];
 bit peer_marker_disks[2];
+/* By peer: the first process of this keeper that it has heard in its current session with etcd. */
+#define NO_PROCESS 255
+byte followed_processes[2];
+/* ETCD_RESTORE copies etcd together with the disk, and restores it once. */
+byte copied_etcd_markers[2];
+bit copied_clean_shutdown[2], has_restored_etcd;
 
 /* The process. */
 bit is_active, has_checked_etcd, has_published;
 byte answering_peers;
+/* The clean shutdown that etcd shows and no peer has confirmed; 0 without one. */
+byte shutdown_batch;
 
 byte batch_count, acknowledged_batches;
 bit has_copy, has_second_disk;
@@ -81,14 +89,31 @@ inline start_process() {
   disk.last_process = batch_count
 }
 
-inline stop_process() { is_active = 0; has_checked_etcd = 0; has_published = 0; answering_peers = 0 }
+inline stop_process() { is_active = 0; has_checked_etcd = 0; has_published = 0; answering_peers = 0; shutdown_batch = 0 }
 
 inline clear_state() {
   assign_disk(disk, initial_disk); assign_disk(copy, initial_disk);
   for (item : 0 .. 1) {
     etcd_markers[item] = 0; local_markers[item] = 0; is_clean_shutdown[item] = 0;
-    peer_claims[item] = 0; peer_markers[item] = 0; peer_marker_disks[item] = 0
+    peer_claims[item] = 0; peer_markers[item] = 0; peer_marker_disks[item] = 0;
+    followed_processes[item] = 0; copied_etcd_markers[item] = 0; copied_clean_shutdown[item] = 0
   }
+}
+
+inline await_confirmation() { shutdown_batch = (disk.was_continuous -> disk.interruption_batch : 0) }
+
+#ifdef WITHOUT_ETCD_SESSION
+#define has_followed_etcd(peer) true
+#else
+#define has_followed_etcd(peer) (followed_processes[peer] <= shutdown_batch)
+#endif
+
+inline take_copy() {
+  assign_disk(copy, disk);
+#ifdef ETCD_RESTORE
+  for (item : 0 .. 1) { copied_etcd_markers[item] = etcd_markers[item]; copied_clean_shutdown[item] = is_clean_shutdown[item] }
+#endif
+  has_copy = 1
 }
 
 inline check_etcd() {
@@ -101,10 +126,10 @@ inline check_etcd() {
   :: etcd_markers[disk.id] == 0 && etcd_markers[1 - disk.id] != 0 ->
     disk.is_continuous = disk.is_continuous && disk.proving_process > etcd_markers[1 - disk.id]
 #ifdef WITHOUT_CLEAN_SHUTDOWN_PROOF
-  :: etcd_markers[disk.id] != 0 && etcd_markers[disk.id] == disk.interruption_batch -> disk.is_continuous = disk.was_continuous
+  :: etcd_markers[disk.id] != 0 && etcd_markers[disk.id] == disk.interruption_batch -> await_confirmation()
 #endif
   :: etcd_markers[disk.id] != 0 && is_clean_shutdown[disk.id] && etcd_markers[disk.id] == disk.interruption_batch ->
-    disk.is_continuous = disk.was_continuous
+    await_confirmation()
   :: else
   fi;
   disk.was_continuous = 0; disk.interruption_batch = 0; disk.needs_etcd_check = 0; has_checked_etcd = 1
@@ -117,7 +142,10 @@ inline poll_peer(peer) {
   disk.is_stale = disk.is_stale || (peer_marker_disks[peer] == disk.id && lacks(peer_markers[peer]));
   disk.needs_etcd_check = disk.needs_etcd_check || (!has_checked_etcd && lacks(peer_markers[peer]));
   disk.is_continuous = disk.is_continuous && !(disk.has_etcd_lost_markers && lacks(peer_markers[peer]));
+  disk.was_continuous = disk.was_continuous && !(disk.has_etcd_lost_markers && lacks(peer_markers[peer]));
+  shutdown_batch = (disk.has_etcd_lost_markers && lacks(peer_markers[peer]) -> 0 : shutdown_batch);
 #endif
+  followed_processes[peer] = (followed_processes[peer] == NO_PROCESS -> disk.last_process : followed_processes[peer]);
   peer_markers[peer] = disk.last_process; peer_marker_disks[peer] = disk.id;
   if
   :: peer_claims[peer] > disk.claim -> disk.is_stale = 1; disk.claim = peer_claims[peer]
@@ -155,6 +183,21 @@ active proctype run_keeper() {
   do
   :: atomic {
     batch_count < MAX_BATCH ->
+#ifdef ETCD_RESTORE
+    if
+    :: !has_copy -> take_copy()
+    :: true
+    fi;
+    if
+    :: has_copy && !has_restored_etcd ->
+      for (item : 0 .. 1) {
+        etcd_markers[item] = copied_etcd_markers[item]; is_clean_shutdown[item] = copied_clean_shutdown[item];
+        followed_processes[item] = NO_PROCESS
+      }
+      has_restored_etcd = 1
+    :: true
+    fi;
+#endif
     if
     :: has_copy -> assign_disk(disk, copy)
     :: HAS_SPARES && !has_second_disk ->
@@ -176,11 +219,12 @@ active proctype run_keeper() {
 #endif
     start_process() }
     do
-    :: d_step { !has_copy -> assign_disk(copy, disk); has_copy = 1 }
+    :: d_step { !has_copy -> take_copy() }
     :: d_step { !has_checked_etcd -> check_etcd() }
     :: d_step { has_checked_etcd && etcd_markers[disk.id] != disk.last_batch -> publish_marker(0) }
     :: d_step { !is_active && (answering_peers & 1) == 0 -> poll_peer(0) }
     :: d_step { !is_active && (answering_peers & 2) == 0 -> poll_peer(1) }
+    :: d_step { shutdown_batch != 0 && (has_followed_etcd(0) || has_followed_etcd(1)) -> disk.is_continuous = 1; shutdown_batch = 0 }
     /* A claim follows answers that would suffice, and needs new ones. */
     :: d_step { !is_active && !may_activate && can_recover -> disk.claim = disk.last_process; answering_peers = 0 }
     :: d_step { may_activate && disk.is_continuous && !disk.is_stale && has_witnesses ->

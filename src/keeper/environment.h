@@ -81,6 +81,13 @@ class LocalWitness {
   virtual void remove_local_marker(uint64_t disk_id) = 0;
 };
 
+/// One unbroken connection on which etcd has delivered this keeper's markers.
+struct EtcdSession {
+  /// Never reused. 0 without such a connection.
+  uint64_t id = 0;
+  proto::DiskMarker last_marker;
+};
+
 /// The keepers' witness records in etcd, and the catalog. Methods block.
 class ControlPlane {
  public:
@@ -113,6 +120,8 @@ class Environment {
   virtual JournalStorage& get_storage() = 0;
   virtual LocalWitness& get_local_witness() = 0;
   virtual ControlPlane& get_control_plane() = 0;
+  /// The connection may have broken since it delivered its last marker.
+  virtual EtcdSession get_etcd_session() = 0;
   virtual std::shared_ptr<object_store::ObjectStore> get_object_store() = 0;
   /// Fails unless the page servers use this keeper's bucket. Blocks, and may be called on any thread.
   virtual Status check_bucket(TimelineId /*timeline*/) { return OkStatus(); }

@@ -70,7 +70,11 @@ Keeper::Keeper(Options options, Environment& environment)
                        if (!log.is_active()) synchronizer_.request_sync(log);
                      },
                  .handle_tenant = [this](const proto::TenantRecord& tenant) { handle_tenant(tenant); },
-                 .handle_evidence = [this] { synchronizer_.reconsider_logs(); }}),
+                 .handle_evidence =
+                     [this] {
+                       synchronizer_.reconsider_logs();
+                       if (verifier_.get_unconfirmed_shutdown() != 0) poller_.request_heartbeats();
+                     }}),
       bucket_witness_(options_, environment, store_, verifier_, exclusions_,
                       [this] { synchronizer_.reconsider_logs(); }),
       membership_(options_, store_, verifier_,

@@ -35,7 +35,8 @@ NodeEnvironment::NodeEnvironment(node::Node& node, std::function<bool(TimelineId
       is_log_cold_(std::move(is_log_cold)),
       storage_(node.data_directory),
       local_witness_(node.data_directory),
-      control_plane_(node.etcd, node.catalog, node.get_id()) {
+      control_plane_(node.etcd, node.catalog, node.get_id()),
+      marker_watch_(node.etcd, make_witness_key(node.get_id())) {
   thread_pools_.emplace(WorkKind::kJournalWrite, 1);
   thread_pools_.emplace(WorkKind::kSegmentFile, 1);
   thread_pools_.emplace(WorkKind::kJournalRead, 4);

@@ -7,6 +7,7 @@
 
 #include "keeper/journal/file_storage.h"
 #include "keeper/recovery/etcd_control_plane.h"
+#include "keeper/recovery/marker_watch.h"
 #include "keeper/recovery/shared_memory_witness.h"
 #include "node/node.h"
 
@@ -27,6 +28,7 @@ class NodeEnvironment : public Environment {
   JournalStorage& get_storage() override { return storage_; }
   LocalWitness& get_local_witness() override { return local_witness_; }
   ControlPlane& get_control_plane() override { return control_plane_; }
+  EtcdSession get_etcd_session() override { return marker_watch_.get_session(); }
   std::shared_ptr<object_store::ObjectStore> get_object_store() override { return node_.object_store; }
   Status check_bucket(TimelineId timeline) override;
   bool is_log_cold(TimelineId timeline) override { return is_log_cold_(timeline); }
@@ -47,6 +49,7 @@ class NodeEnvironment : public Environment {
   FileStorage storage_;
   SharedMemoryWitness local_witness_;
   EtcdControlPlane control_plane_;
+  MarkerWatch marker_watch_;
   std::map<WorkKind, asio::thread_pool> thread_pools_;
   absl::flat_hash_map<const rpc::Connection*, ConnectionId> connection_ids_;
   absl::flat_hash_map<ConnectionId, rpc::ConnectionPtr> connections_;

@@ -37,7 +37,7 @@ def test_removing_a_rule_gives_a_counterexample(rule, definitions, tmp_path):
     assert "assertion violated" in check_model(f"{definitions} WITHOUT_{rule}", tmp_path)
 
 
-@pytest.mark.parametrize("definitions", ["MAX_BATCH=4", "MAX_BATCH=5 HAS_SPARES=0"])
+@pytest.mark.parametrize("definitions", ["MAX_BATCH=4", "MAX_BATCH=5 HAS_SPARES=0", "ETCD_RESTORE HAS_SPARES=0"])
 def test_witnesses_confirm_no_disk_that_has_lost_data(definitions, tmp_path):
     assert is_exhaustive_without_errors(check_model(definitions, tmp_path, "witnesses.pml"))
 
@@ -50,6 +50,7 @@ def test_witnesses_confirm_no_disk_that_has_lost_data(definitions, tmp_path):
         "PEER_CHECK",
         "FIRST_MARKER",
         "CLEAN_SHUTDOWN_PROOF",
+        "ETCD_SESSION ETCD_RESTORE HAS_SPARES=0",
         "INTERRUPTION",
         "DURABLE_INTERRUPTION",
         "CLAIM_OF_STALE_LOG",

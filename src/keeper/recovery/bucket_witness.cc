@@ -32,7 +32,8 @@ Status write_stored_record(object_store::ObjectStore& bucket, const std::string&
   ASSIGN_OR_RETURN(const StoredRecord stored, read_stored_record(bucket, key));
   for (const proto::DiskMarker& marker : stored.record.markers()) {
     if (marker.incarnation() <= record.markers(0).incarnation()) continue;
-    return make_error(StatusCode::kAlreadyExists, "{} has the later incarnation {}", key, marker.incarnation());
+    return make_error(StatusCode::kAlreadyExists, "{} has the later incarnation {}", key,
+                      marker.incarnation());
   }
   return bucket.put_conditionally(key, encode_stored_message(record), stored.etag).status();
 }

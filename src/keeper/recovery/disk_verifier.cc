@@ -56,6 +56,8 @@ void DiskVerifier::check_peer_marker(const proto::DiskMarker& marker) {
   // The marker may have replaced one of a later copy of this disk, which only etcd can rule out.
   state.set_needs_etcd_check(!is_verdict_known_);
   state.set_continuity_incarnation(std::max(state.continuity_incarnation(), state.first_etcd_incarnation()));
+  state.set_previous_continuity_incarnation(
+      std::max(state.previous_continuity_incarnation(), state.first_etcd_incarnation()));
   store_.save_state();
 }
 
@@ -69,10 +71,19 @@ Status DiskVerifier::confirm_disk() {
   state.set_continuity_incarnation(0);
   state.set_first_etcd_incarnation(0);
   state.clear_interruption_marker();
+  shutdown_incarnation_ = 0;
   state.set_confirmation_time_us(environment_.get_unix_time_us());
   store_.save_state();
   store_.get_journal().run_when_durable(handlers_.handle_evidence);
   return OkStatus();
+}
+
+void DiskVerifier::confirm_shutdown() {
+  if (std::exchange(shutdown_incarnation_, 0) == 0) return;
+  proto::KeeperState& state = store_.get_state();
+  state.set_continuity_incarnation(state.previous_continuity_incarnation());
+  store_.save_state();
+  store_.get_journal().run_when_durable(handlers_.handle_evidence);
 }
 
 bool DiskVerifier::try_forget_other_disks() {
@@ -83,7 +94,12 @@ bool DiskVerifier::try_forget_other_disks() {
 
 uint64_t DiskVerifier::get_founding_incarnation() const {
   const proto::KeeperState& state = store_.get_state();
-  const uint64_t incarnation = std::max(state.continuity_incarnation(), state.first_etcd_incarnation());
+  // Such a log becomes continuous together with the others, when the shutdown is confirmed.
+  const bool awaits_confirmation =
+      shutdown_incarnation_ != 0 && state.catalog_incarnation() < state.continuity_incarnation();
+  const uint64_t incarnation =
+      std::max(awaits_confirmation ? state.previous_continuity_incarnation() : state.continuity_incarnation(),
+               state.first_etcd_incarnation());
   return state.catalog_incarnation() >= incarnation ? incarnation : 0;
 }
 
@@ -106,6 +122,14 @@ void DiskVerifier::advance_idle_journal(TimePoint now) {
   idle_start_time_ = now;
   if (!store_.get_logs().empty() && journal.has_space(0) && journal.get_available_bytes() > 0)
     journal.append_batch();
+}
+
+void DiskVerifier::publish_later_marker() {
+  store_.save_state();
+  store_.get_journal().run_when_durable([this] {
+    next_marker_time_ = {};
+    run_next_step();
+  });
 }
 
 void DiskVerifier::publish_shutdown(std::function<void()> finish) {
@@ -210,7 +234,7 @@ void DiskVerifier::check_etcd_marker(const proto::WitnessRecord& record, const p
     state.set_continuity_incarnation(std::max(state.continuity_incarnation(), incarnation));
   } else if (marker->is_clean_shutdown() &&
              marker->incarnation() == state.interruption_marker().incarnation()) {
-    state.set_continuity_incarnation(state.previous_continuity_incarnation());
+    shutdown_incarnation_ = marker->incarnation();
   }
   state.clear_interruption_marker();
 }

@@ -10,8 +10,8 @@
 namespace baton::keeper {
 
 /// Compares the disk with the markers of its witnesses after a start, and publishes the keeper's record in
-/// etcd. A marker can show that the disk is stale. Only the local witness, a clean shutdown or an operator
-/// can show that it is continuous, which means that it has all that its last process synced.
+/// etcd. A marker can show that the disk is stale. Only the local witness, a confirmed clean shutdown or an
+/// operator can show that it is continuous, which means that it has all that its last process synced.
 ///
 /// The steps run in order, each retried until it succeeds: read the witness's marker; make the verdict
 /// durable; write a new marker; join the logs that the catalog lists; then publish markers periodically.
@@ -37,10 +37,16 @@ class DiskVerifier {
   void tick();
   /// Starts the request to etcd that is due, if any.
   void run_next_step();
+  /// Writes a batch, and gives etcd its marker without waiting for `marker_interval`.
+  void publish_later_marker();
   /// Publishes a clean shutdown. The journal has stopped.
   void publish_shutdown(std::function<void()> finish);
   /// Queues an operator's statement that the disk is continuous. Fails until etcd's marker has been checked.
   Status confirm_disk();
+  /// Returns the incarnation whose clean shutdown etcd shows, or 0. That proves the disk continuous only once
+  /// a peer confirms that etcd was not restored together with it.
+  [[nodiscard]] uint64_t get_unconfirmed_shutdown() const { return shutdown_incarnation_; }
+  void confirm_shutdown();
   /// Returns whether etcd has no marker of another disk of this keeper. Otherwise starts to remove them.
   bool try_forget_other_disks();
 
@@ -97,6 +103,7 @@ class DiskVerifier {
   TimePoint retry_time_;
   TimePoint next_marker_time_;
   uint64_t first_incarnation_ = 0;
+  uint64_t shutdown_incarnation_ = 0;
   std::string storage_identity_;
 
   proto::DiskMarker published_marker_;

@@ -3,11 +3,8 @@
 #include "catalog/timeline_records.h"
 
 namespace baton::keeper {
-namespace {
 
 std::string make_witness_key(const std::string& keeper_id) { return "/baton/v1/witness/" + keeper_id; }
-
-}  // namespace
 
 StatusOr<proto::WitnessRecord> EtcdControlPlane::read_witness_record(const std::string& keeper_id) {
   ASSIGN_OR_RETURN(const auto stored,

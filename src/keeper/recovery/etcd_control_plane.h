@@ -8,6 +8,8 @@
 
 namespace baton::keeper {
 
+std::string make_witness_key(const std::string& keeper_id);
+
 /// Keeps the witness records in etcd, outside the catalog that every node watches. One thread calls it.
 class EtcdControlPlane : public ControlPlane {
  public:

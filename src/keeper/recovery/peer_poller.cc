@@ -9,6 +9,14 @@ constexpr Duration kPollTimeout = 2s;
 constexpr Duration kRetryDelay = 100ms;
 /// Bounds the time for which one request keeps the peer from its commits.
 constexpr int kMaxLogsPerRequest = 128;
+/// Of requests that only ask a peer to confirm a clean shutdown. All other requests ask too.
+constexpr int kMaxQueryCount = 10;
+
+/// Returns the greatest possible value if `message` does not state it.
+uint64_t get_sender_incarnation(const auto& message, const std::string& sender_id) {
+  const auto entry = message.incarnations().find(sender_id);
+  return entry == message.incarnations().end() ? UINT64_MAX : entry->second;
+}
 
 }  // namespace
 
@@ -26,7 +34,10 @@ PeerPoller::PeerPoller(const Options& options, Environment& environment, LogStor
 
 void PeerPoller::add_peers(const Log& log) {
   for (const proto::NodeAddress& node : consensus::list_keepers(log.acceptor.get_configuration())) {
-    if (node.id() != options_.keeper_id) get_peer(node);
+    if (node.id() == options_.keeper_id) continue;
+    const bool is_new = !peers_.contains(node.id());
+    Peer& peer = get_peer(node);
+    if (is_new) schedule_request(peer);
   }
 }
 
@@ -56,8 +67,10 @@ void PeerPoller::handle_request(const proto::PollPeerRequest& request,
   store_.merge_incarnations(request.incarnations());
   const proto::DiskMarker known_marker = record_peer_marker(request.keeper_id(), request.marker());
   certificates_.apply_exclusions(request.exclusions());
+  bool has_followed_etcd = false;
   if (const auto entry = peers_.find(request.keeper_id()); entry != peers_.end()) {
     Peer& peer = entry->second;
+    has_followed_etcd = check_etcd_session(peer, request);
     record_silent_peers(peer, request.silent_peer_ids());
     if (store_.get_incarnation(request.keeper_id()) > peer.polled_incarnation) {
       peer.earliest_exclusion_time = environment_.get_time() + options_.peer_silence_timeout;
@@ -78,13 +91,14 @@ void PeerPoller::handle_request(const proto::PollPeerRequest& request,
     store_.save_metadata(*log);
     logs.push_back(log);
   }
-  auto send_reply = [this, logs, known_marker, peer_id = request.keeper_id(),
+  auto send_reply = [this, logs, known_marker, has_followed_etcd, peer_id = request.keeper_id(),
                      peer_certificates = request.certificates(), handler = std::move(handler)] {
     proto::PollPeerReply reply;
     *reply.mutable_certificates() = certificates_.list_for_owner(peer_id);
     *reply.mutable_silent_peer_ids() = list_silent_peers();
     *reply.mutable_incarnations() = store_.get_state().incarnations();
     *reply.mutable_known_marker() = known_marker;
+    reply.set_has_followed_etcd(has_followed_etcd);
     if (const auto peer = peers_.find(peer_id); peer != peers_.end() && peer->second.is_marker_checked)
       *reply.mutable_marker() = store_.get_durable_marker();
     for (const Log* log : logs) *reply.add_logs() = make_state(*log, peer_id, peer_certificates);
@@ -92,6 +106,19 @@ void PeerPoller::handle_request(const proto::PollPeerRequest& request,
   };
   // Whatever this keeper accepted before it knew the sender's incarnation has to be in the answer.
   store_.get_journal().run_when_durable(std::move(send_reply));
+}
+
+bool PeerPoller::check_etcd_session(Peer& peer, const proto::PollPeerRequest& request) {
+  if (request.shutdown_incarnation() == 0) return false;
+  const uint64_t incarnation = get_sender_incarnation(request, request.keeper_id());
+  if (std::exchange(peer.querying_incarnation, incarnation) != incarnation) {
+    peer.query_marker = store_.get_durable_marker();
+    verifier_.publish_later_marker();
+  }
+  const EtcdSession session = environment_.get_etcd_session();
+  return session.id != 0 && session.id == peer.etcd_session_id &&
+         peer.followed_incarnation <= request.shutdown_incarnation() &&
+         consensus::is_marker_behind(peer.query_marker, session.last_marker);
 }
 
 bool PeerPoller::is_intact(const Log& log) const {
@@ -186,7 +213,13 @@ void PeerPoller::send_request(Peer& peer) {
   const bool is_marker_due =
       now >= peer.next_marker_time && marker->sequence() > peer.sent_marker.sequence() + 1;
   const bool is_heartbeat_due = now >= peer.next_heartbeat_time;
-  if (peer.queued_timelines.empty() && !is_marker_due && !is_heartbeat_due) return;
+  const bool is_query_due = verifier_.get_unconfirmed_shutdown() != 0 && now >= peer.next_query_time &&
+                            peer.query_count < kMaxQueryCount;
+  if (peer.queued_timelines.empty() && !is_marker_due && !is_heartbeat_due && !is_query_due) return;
+  if (is_query_due) {
+    peer.next_query_time = now + kTickInterval / 2;
+    ++peer.query_count;
+  }
   if (is_heartbeat_due)
     peer.next_heartbeat_time = now + options_.get_peer_heartbeat_interval() - kTickInterval / 2;
 
@@ -197,6 +230,7 @@ void PeerPoller::send_request(Peer& peer) {
   *request->mutable_exclusions() = exclusions_.begin_request(peer.node.id(), is_heartbeat_due);
   *request->mutable_certificates() = certificates_.list_for_owner(peer.node.id());
   *request->mutable_silent_peer_ids() = list_silent_peers();
+  request->set_shutdown_incarnation(verifier_.get_unconfirmed_shutdown());
   if (peer.is_marker_checked) {
     *request->mutable_marker() = *marker;
     if (is_marker_due) peer.next_marker_time = now + options_.marker_interval - kTickInterval / 2;
@@ -217,8 +251,11 @@ void PeerPoller::send_request(Peer& peer) {
   peer.polled_incarnation = store_.get_incarnation(peer.node.id());
   if (!peer.unanswered_time) peer.unanswered_time = now;
   environment_.poll_peer(peer.node, *request, kPollTimeout,
-                         [this, &peer, request](const StatusOr<proto::PollPeerReply>& reply) {
+                         [this, &peer, request, session_id = environment_.get_etcd_session().id](
+                             const StatusOr<proto::PollPeerReply>& reply) {
                            peer.is_request_running = false;
+                           if (reply.ok() && std::exchange(peer.etcd_session_id, session_id) != session_id)
+                             peer.followed_incarnation = get_sender_incarnation(*reply, peer.node.id());
                            handle_reply(peer, *request, reply);
                            send_request(peer);
                          });
@@ -241,6 +278,7 @@ void PeerPoller::handle_reply(Peer& peer, const proto::PollPeerRequest& request,
       verifier_.check_peer_marker(reply->known_marker());
     }
     store_.merge_incarnations(reply->incarnations());
+    if (reply->has_followed_etcd()) verifier_.confirm_shutdown();
     record_peer_marker(peer_id, reply->marker());
     exclusions_.handle_reply(request, *reply);
     if (!peer.is_marker_checked) {

@@ -55,12 +55,23 @@ class PeerPoller {
     TimePoint earliest_exclusion_time;
     /// The keepers that this peer last reported as silent.
     absl::btree_set<std::string> silent_peer_ids;
+    /// The first incarnation of the peer that answered a request of this session with etcd.
+    uint64_t etcd_session_id = 0;
+    uint64_t followed_incarnation = 0;
+    /// The latest incarnation of the peer that has asked about its shutdown, and this keeper's marker then.
+    uint64_t querying_incarnation = 0;
+    proto::DiskMarker query_marker;
+    /// Of this keeper's own queries about its shutdown.
+    TimePoint next_query_time;
+    int query_count = 0;
   };
 
   Peer& get_peer(const proto::NodeAddress& node);
   /// Records a peer's marker in the keeper state, and saves that if the marker is of a new incarnation.
   const proto::DiskMarker& record_peer_marker(const std::string& peer_id, const proto::DiskMarker& marker);
   void record_silent_peers(Peer& reporter, const google::protobuf::RepeatedPtrField<std::string>& peer_ids);
+  /// Returns PollPeerReply.has_followed_etcd. The answer to an incarnation's first request is false.
+  bool check_etcd_session(Peer& peer, const proto::PollPeerRequest& request);
   void schedule_request(Peer& peer);
   void send_request(Peer& peer);
   /// Excludes each silent peer that the other voters of some log do not hear either.

@@ -100,6 +100,71 @@ TEST_F(RecoveryTest, RestartedPeerDetectsCopyOfCleanShutdown) {
   expect_recovery_only_with_both_peers();
 }
 
+TEST_F(RecoveryTest, CleanShutdownReplacesSecondPeerIfFirstHasFollowedEtcd) {
+  ASSERT_TRUE(commit_frames(writer, 5));
+  cluster.run_for(2s);
+  hosts[0].stop_cleanly();
+  hosts[1].kill();
+  hosts[0].start();
+  ASSERT_TRUE(wait_until_active(0, 1s));
+  expect_no_lost_commit_without(1);
+}
+
+class RestoredMachineTest : public RecoveryTest {
+ protected:
+  /// Copies the stopped keeper 0 and its record in etcd, and restores both behind a commit that keeper 2
+  /// lacks.
+  void restore_keeper_and_etcd(const std::function<void()>& interrupt_keeper_2) {
+    cluster.run_for(2s);
+    hosts[0].stop_cleanly();
+    const MemoryStorage old_disk = hosts[0].storage;
+    const proto::WitnessRecord old_record = hosts[0].witness_record;
+    interrupt_keeper_2();
+    hosts[0].start();
+    ASSERT_TRUE(wait_until_active(0));
+    commit_and_cut_power({});
+    hosts[0].storage = old_disk;
+    hosts[0].witness_record = old_record;
+    ++cluster.etcd_start_count;
+  }
+};
+
+TEST_F(RestoredMachineTest, RestartedPeerDoesNotConfirmCleanShutdown) {
+  restore_keeper_and_etcd([&] { hosts[2].kill(); });
+  hosts[2].start();
+  cluster.run_for(2s);
+  hosts[0].start();
+  cluster.run_for(5s);
+  // Keeper 2 has followed etcd through this second shutdown.
+  hosts[0].stop_cleanly();
+  expect_recovery_only_with_both_peers();
+}
+
+TEST_F(RestoredMachineTest, PeerThatHasNotNoticedEndOfItsSessionDoesNotConfirmCleanShutdown) {
+  restore_keeper_and_etcd([&] {
+    hosts[2].set_isolated(true);
+    hosts[2].pause(3s);
+  });
+  hosts[2].set_isolated(false);
+  expect_recovery_only_with_both_peers();
+}
+
+TEST_F(RecoveryTest, KeeperThatHearsOfItsLaterIncarnationRecoversAgain) {
+  ASSERT_TRUE(commit_frames(writer, 5));
+  const uint64_t process_number = hosts[0].get_process_number();
+  const uint64_t later_incarnation = uint64_t{1} << 40;
+  proto::PollPeerRequest request;
+  request.set_keeper_id("keeper-1");
+  (*request.mutable_incarnations())["keeper-0"] = later_incarnation;
+  hosts[0].get_keeper().handle_poll_peer(request, [](const auto&) {});
+  EXPECT_FALSE(hosts[0].get_keeper().find_log(kTimeline)->is_active());
+
+  ASSERT_TRUE(cluster.run_until([&] { return hosts[0].get_process_number() != process_number; }));
+  ASSERT_TRUE(wait_until_active(0));
+  EXPECT_GT(hosts[0].witness_record.markers().rbegin()->incarnation(), later_incarnation);
+  expect_no_lost_commit_without(1);
+}
+
 TEST_F(RecoveryTest, CopyFromEtcdOutageNeedsBothPeers) {
   hosts[2].cut_power();
   cluster.has_control_plane_outage = true;

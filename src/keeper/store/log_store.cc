@@ -219,8 +219,8 @@ void LogStore::merge_incarnations(const google::protobuf::Map<std::string, uint6
     if (incarnation <= get_incarnation(keeper_id)) continue;
     if (keeper_id == options_.keeper_id && has_used_incarnation()) {
       state_.set_superseding_incarnation(std::max(state_.superseding_incarnation(), incarnation));
-      exit_as_superseded(make_error(StatusCode::kAlreadyExists, "{} has the later incarnation {}", keeper_id,
-                                    incarnation));
+      exit_as_superseded(
+          make_error(StatusCode::kAlreadyExists, "{} has the later incarnation {}", keeper_id, incarnation));
       continue;
     }
     (*state_.mutable_incarnations())[keeper_id] = incarnation;

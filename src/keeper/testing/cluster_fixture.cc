@@ -66,6 +66,9 @@ void ClusterFixture::change_options(const std::function<void(Options&)>& change)
     host.start();
   }
   cluster.run_for(100ms);
+  BATON_CHECK(cluster.run_until([this] {
+    return std::ranges::none_of(hosts, [](SimulatedHost& host) { return host.get_keeper().is_recovering(); });
+  }));
 }
 
 SimulatedWriter& ClusterFixture::start_election(TimelineId timeline, Term known_term) {

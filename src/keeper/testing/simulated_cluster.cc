@@ -28,6 +28,7 @@ void SimulatedHost::kill() {
   queued_writes_.clear();
   last_write_finish_time_ = {};
   connections_.clear();
+  etcd_session_ = {};
   for (const auto& [connection, stream] : std::exchange(streams_, {})) stream.handle_process_end();
 }
 
@@ -176,6 +177,7 @@ StatusOr<proto::WitnessRecord> SimulatedHost::read_witness_record(const std::str
 Status SimulatedHost::write_witness_record(const proto::WitnessRecord& record) {
   RETURN_IF_ERROR(begin_control_plane_request());
   witness_record = record;
+  etcd_session_ = {cluster_.etcd_start_count + etcd_disconnect_count_, *record.markers().rbegin()};
   return OkStatus();
 }
 
@@ -211,6 +213,7 @@ void SimulatedHost::run_tick() {
 Status SimulatedHost::begin_control_plane_request() {
   ++sent_message_count;
   if (!cluster_.has_control_plane_outage && !has_witness_outage && !is_isolated_) return OkStatus();
+  ++etcd_disconnect_count_;
   return make_error(StatusCode::kUnavailable, "injected control plane outage");
 }
 

@@ -65,6 +65,7 @@ class SimulatedHost : public SimulatedProcess, public Environment, public Contro
   JournalStorage& get_storage() override { return storage; }
   LocalWitness& get_local_witness() override { return *this; }
   ControlPlane& get_control_plane() override { return *this; }
+  EtcdSession get_etcd_session() override { return etcd_session_; }
   std::shared_ptr<object_store::ObjectStore> get_object_store() override;
   void defer(std::function<void()> action) override { schedule({}, std::move(action)); }
   void start_work(WorkKind kind, std::function<void()> work, std::function<void()> finish) override;
@@ -121,6 +122,8 @@ class SimulatedHost : public SimulatedProcess, public Environment, public Contro
   std::map<ConnectionId, MessageHandler> connections_;
   std::map<ConnectionId, StreamHandlers> streams_;
   ConnectionId last_connection_id_ = 0;
+  EtcdSession etcd_session_;
+  uint64_t etcd_disconnect_count_ = 0;
 };
 
 template <class Reply>
@@ -175,6 +178,8 @@ class SimulatedCluster {
   std::shared_ptr<object_store::MemoryStore> object_store = std::make_shared<object_store::MemoryStore>();
   std::map<TimelineId, proto::TenantRecord> catalog;
   bool has_control_plane_outage = false;
+  /// Each start of etcd ends the keepers' sessions, which they notice only with their next marker.
+  uint64_t etcd_start_count = 1;
 
  private:
   TimePoint now_ = TimePoint() + 1h;

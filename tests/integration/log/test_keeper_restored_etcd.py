@@ -8,8 +8,10 @@ import psycopg
 
 from support.items import list_items, run_sql
 from support.keeper_certificates import wait_for_certificate, wait_until_keeper_awaits
+from support.keeper_power import cut_power, list_marker_paths
 from support.processes import freeze_tree, kill_trees, list_process_tree, resume_processes
 from support.restored_machines import copy_disks, restore_disks, start_nodes, wait_for_keepers
+from support.rpc import call_node
 from support.waiting import wait_until
 
 CRASHED_NODE_IDS = ["etcd-1", "keeper-2", "pageserver-1", "pageserver-2", "agent-1", "agent-2"]
@@ -38,6 +40,11 @@ def try_insert_item(url, item):
 def try_list_items(url):
     with contextlib.suppress(psycopg.OperationalError):
         return list_items(url)
+
+
+def has_followed_etcd(cluster, keeper_id, peer_id):
+    request = f'keeper_id: "{peer_id}" shutdown_incarnation: {2**64 - 2}'
+    return "has_followed_etcd: true" in call_node(cluster, keeper_id, "PollPeerRequest", request, "PollPeerReply")
 
 
 def test_older_copy_of_etcd_does_not_reopen_a_released_exclusion(new_cluster, tmp_path):
@@ -74,3 +81,43 @@ def test_older_copy_of_etcd_does_not_reopen_a_released_exclusion(new_cluster, tm
     wait_until_keeper_awaits(cluster, "keeper-2", "keeper-1")  # Only keeper-1 has item 2.
     cluster.start_node("keeper-1")
     assert wait_until(lambda: try_list_items(url), "a read after the start of keeper-1") == [1, 2]
+
+
+def test_clean_shutdown_in_an_older_copy_of_etcd_proves_no_disk(new_cluster, tmp_path):
+    cluster, machine_ids = new_cluster, ["keeper-1", "etcd-1"]
+    cluster.start(node_options={"pageserver.seal_interval": "1h", "keeper.upload_age": "1h"})
+    url, timeline = cluster.get_url(), cluster.get_tenant()["timeline"]
+    run_sql(url, "CREATE TABLE item (id int PRIMARY KEY); INSERT INTO item VALUES (1)")
+    wait_for_keepers(cluster, timeline)
+    # keeper-3 misses the next incarnation of keeper-1, and fails before the others can exclude that one.
+    cluster.kill_node("keeper-3")
+    for node_id in machine_ids:
+        cluster.stop_node(node_id)
+    copy_disks(cluster, machine_ids, tmp_path)
+    start_nodes(cluster, machine_ids)
+    wait_until(lambda: try_insert_item(url, 2), "a commit on keeper-1 and keeper-2")
+
+    restarted_ids = ["etcd-1", "pageserver-1", "pageserver-2", "agent-1", "agent-2"]
+    cut_power([cluster.get_node("keeper-1")], list_pids(cluster, ["keeper-2", *restarted_ids]))
+    restore_disks(cluster, machine_ids, tmp_path)
+    start_nodes(cluster, ["keeper-3", *restarted_ids, "keeper-1"])
+    wait_until_keeper_awaits(cluster, "keeper-1", "keeper-2")  # Only keeper-2 has item 2.
+    cluster.start_node("keeper-2")
+    assert wait_until(lambda: try_list_items(url), "a read after the start of keeper-2") == [1, 2]
+
+
+def test_keeper_that_stopped_before_a_reboot_serves_beside_a_dead_one(cluster):
+    url = cluster.get_url()
+    run_sql(url, "CREATE TABLE item (id int PRIMARY KEY); INSERT INTO item VALUES (1)")
+    wait_for_keepers(cluster, cluster.get_tenant()["timeline"])
+    [marker_path] = list_marker_paths([cluster.get_node("keeper-1")])
+    # Meanwhile the peers hear keeper-1 in their sessions with etcd.
+    wait_until(lambda: has_followed_etcd(cluster, "keeper-3", "keeper-1"), "keeper-3 to follow etcd")
+    cluster.stop_node("keeper-1")
+    marker_path.unlink()
+    wait_until(lambda: try_insert_item(url, 2), "a commit without keeper-1")
+    cluster.kill_node("keeper-2")
+    cluster.start_node("keeper-1")
+
+    wait_until(lambda: try_insert_item(url, 3), "a commit without keeper-2")
+    assert list_items(url) == [1, 2, 3]
