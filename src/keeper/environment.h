@@ -123,8 +123,8 @@ class Environment {
   /// The connection may have broken since it delivered its last marker.
   virtual EtcdSession get_etcd_session() = 0;
   virtual std::shared_ptr<object_store::ObjectStore> get_object_store() = 0;
-  /// Fails unless the page servers use this keeper's bucket. Blocks, and may be called on any thread.
-  virtual Status check_bucket(TimelineId /*timeline*/) { return OkStatus(); }
+  /// Fails unless the other nodes use this keeper's bucket. Blocks, on any thread but the keeper's.
+  virtual Status check_bucket() { return OkStatus(); }
   /// Whether the log may be older than the timeline's other stores; see cold/README.md.
   virtual bool is_log_cold(TimelineId /*timeline*/) { return false; }
 
@@ -145,7 +145,8 @@ class Environment {
 
   /// The journal is unusable, so the keeper acknowledges nothing further. The process must exit.
   virtual void report_fatal_error(const Status& error) = 0;
-  /// Another process has used this keeper's identifier. This one must exit, and the next checks the disk again.
+  /// Another process has used this keeper's identifier. This one must exit, and the next checks the disk
+  /// again.
   virtual void exit_as_superseded(const Status& evidence) = 0;
 
   /// Runs the blocking `work` on another thread, then `finish` with its result on the keeper's.

@@ -1,14 +1,18 @@
 #include "keeper/node_environment.h"
 
+#include <boost/asio/use_future.hpp>
 #include <cstdlib>
 
 #include "common/crypto.h"
 #include "keeper/store/uploader.h"
+#include "node/bucket_probe.h"
 
 namespace baton::keeper {
 namespace {
 
 constexpr Duration kConnectTimeout = 1s;
+/// The uploads of all logs share a failed check of the bucket for this long.
+constexpr Duration kBucketRetryDelay = 400ms;
 
 template <class Reply, class Request>
 Task<> call_peer(rpc::Client* client, std::string address, Request request, Duration timeout,
@@ -62,23 +66,12 @@ ConnectionId NodeEnvironment::register_connection(const rpc::ConnectionPtr& conn
 
 uint64_t NodeEnvironment::generate_random_id() { return baton::generate_random_id(); }
 
-Status NodeEnvironment::check_bucket(TimelineId timeline) {
-  if (is_bucket_verified_) return OkStatus();
-  // The shards of any timeline identify the bucket, and a log need not have shards of its own.
-  std::vector<TimelineId> timelines = {timeline};
-  if (const auto tenants = node_.catalog->list_tenants(); !tenants.empty())
-    timelines.emplace_back(tenants[generate_random_id() % tenants.size()]->timeline());
-  for (const TimelineId candidate : timelines) {
-    ASSIGN_OR_RETURN(const auto objects,
-                     node_.object_store->list(fmt::format("{}/shard-", candidate), {}, 1));
-    if (objects.empty()) continue;
-    is_bucket_verified_ = true;
-    return OkStatus();
-  }
-  return make_error(StatusCode::kFailedPrecondition,
-                    "the bucket has no shard of timeline {}: this keeper's object_store settings must name "
-                    "the page servers' bucket",
-                    timeline);
+Status NodeEnvironment::check_bucket() {
+  const std::lock_guard lock(bucket_mutex_);
+  if (bucket_status_.ok() || Clock::now() < bucket_retry_time_) return bucket_status_;
+  bucket_status_ = asio::co_spawn(node_.executor, node::check_shared_bucket(&node_), asio::use_future).get();
+  bucket_retry_time_ = Clock::now() + kBucketRetryDelay;
+  return bucket_status_;
 }
 
 void NodeEnvironment::defer(std::function<void()> action) { asio::post(node_.executor, std::move(action)); }

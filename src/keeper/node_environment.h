@@ -2,8 +2,8 @@
 
 #include <absl/container/flat_hash_map.h>
 
-#include <atomic>
 #include <map>
+#include <mutex>
 
 #include "keeper/journal/file_storage.h"
 #include "keeper/recovery/etcd_control_plane.h"
@@ -30,7 +30,7 @@ class NodeEnvironment : public Environment {
   ControlPlane& get_control_plane() override { return control_plane_; }
   EtcdSession get_etcd_session() override { return marker_watch_.get_session(); }
   std::shared_ptr<object_store::ObjectStore> get_object_store() override { return node_.object_store; }
-  Status check_bucket(TimelineId timeline) override;
+  Status check_bucket() override;
   bool is_log_cold(TimelineId timeline) override { return is_log_cold_(timeline); }
   void defer(std::function<void()> action) override;
   void start_work(WorkKind kind, std::function<void()> work, std::function<void()> finish) override;
@@ -54,7 +54,9 @@ class NodeEnvironment : public Environment {
   absl::flat_hash_map<const rpc::Connection*, ConnectionId> connection_ids_;
   absl::flat_hash_map<ConnectionId, rpc::ConnectionPtr> connections_;
   ConnectionId last_connection_id_ = 0;
-  std::atomic<bool> is_bucket_verified_ = false;
+  std::mutex bucket_mutex_;
+  Status bucket_status_ = absl::UnknownError("the bucket has not been checked");
+  TimePoint bucket_retry_time_;
 };
 
 }  // namespace baton::keeper

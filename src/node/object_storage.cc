@@ -1,10 +1,10 @@
 #include "node/object_storage.h"
 
+#include "node/bucket_probe.h"
+
 namespace baton::node {
 namespace {
 
-/// Objects under "template-" belong to no tenant and are never deleted.
-constexpr const char* kCheckKeyPrefix = "template-checks/";
 constexpr Duration kRecheckInterval = 2s;
 
 Task<> recheck_failed_store(Node* node) {
@@ -25,6 +25,7 @@ Status open_object_store(Node& node, object_store::S3Options options) {
   options.extra_authorities = std::move(identity.authority_certificate);
   node.object_store = std::make_shared<object_store::CheckedStore>(
       object_store::make_s3_store(std::move(options)), kCheckKeyPrefix + node.get_id());
+  add_bucket_probe_handler(node);
   spawn(node.executor, recheck_failed_store(&node));
   return OkStatus();
 }

@@ -1,13 +1,23 @@
 """A keeper whose settings name another bucket does not make its peers discard WAL."""
 
+import shutil
 import subprocess
+
+import pytest
 
 from support.cluster import BATON
 from support.node_options import run_node_with_option
 from support.waiting import wait_until
 
 
-def test_keeper_uploads_nothing_to_another_bucket(cluster, tmp_path):
+@pytest.mark.parametrize("is_copy", [False, True], ids=["empty", "copy"])
+def test_keeper_uploads_nothing_to_another_bucket(cluster, tmp_path, is_copy):
+    if is_copy:
+        cluster.run("tenant", "flush", "main")
+        cluster.stop_node("blob-1")
+        shutil.copytree(cluster.directory / "data/blob-1/objects", tmp_path / "store/objects")
+        cluster.start_node("blob-1")
+    copied_paths = set(tmp_path.glob("store/**/*wal*"))
     rpc_address, http_address, s3_address = (f"{cluster.host}:{cluster.base_port + port}" for port in (200, 201, 202))
     arguments = [BATON, "serve", "blob", "--config=nodes/blob-1.toml", "--id=blob-2", f"--data_dir={tmp_path}/store"]
     arguments += [f"--listen={rpc_address}", f"--http_listen={http_address}", f"--s3_listen={s3_address}"]
@@ -26,6 +36,6 @@ def test_keeper_uploads_nothing_to_another_bucket(cluster, tmp_path):
             cluster.run("tenant", "undelete", "main")
 
             assert cluster.query("SELECT count(*) FROM item") == [(100000,)]
-            assert not list(tmp_path.glob("store/**/*wal*"))
+            assert set(tmp_path.glob("store/**/*wal*")) == copied_paths
         finally:
             other_store.kill()

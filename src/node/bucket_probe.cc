@@ -1,0 +1,84 @@
+#include "node/bucket_probe.h"
+
+#include "common/crypto.h"
+#include "node/object_storage.h"
+#include "protocol/object_access.pb.h"
+
+namespace baton::node {
+namespace {
+
+constexpr Duration kRequestTimeout = 5s;
+
+struct Survey {
+  AsyncCondition changed;
+  std::string expected_content;
+  size_t running_count = 0;
+  size_t matching_count = 0;
+  std::vector<std::string> differing_ids;
+};
+
+std::string make_probe_key(const std::string& node_id) {
+  return fmt::format("{}probes/{}", kCheckKeyPrefix, node_id);
+}
+
+Task<StatusOr<proto::BucketProbe>> read_probe(Node* node, proto::ReadBucketProbeRequest request) {
+  const StatusOr<object_store::Object> object = co_await run_blocking(
+      node->blocking_executor, [&] { return node->object_store->get(make_probe_key(request.node_id())); });
+  if (!object.ok() && !absl::IsNotFound(object.status())) co_return object.status();
+  proto::BucketProbe probe;
+  if (object.ok()) probe.set_content(object->content);
+  co_return probe;
+}
+
+Task<> request_probe(Node* node, catalog::NodePtr peer, std::shared_ptr<Survey> survey) {
+  proto::ReadBucketProbeRequest request;
+  request.set_node_id(node->get_id());
+  const auto probe =
+      co_await node->client->call<proto::BucketProbe>(peer->node().address(), request, kRequestTimeout);
+  // Uploads continue during an online upgrade from 0.2.0, whose nodes do not know the request.
+  if (probe.ok() ? probe->content() == survey->expected_content : absl::IsUnimplemented(probe.status())) {
+    ++survey->matching_count;
+  } else if (probe.ok()) {
+    survey->differing_ids.push_back(peer->node().id());
+  }
+  --survey->running_count;
+  survey->changed.notify_all();
+}
+
+}  // namespace
+
+void add_bucket_probe_handler(Node& node) {
+  node.router->add_async_handler<proto::ReadBucketProbeRequest>(
+      [&node](proto::ReadBucketProbeRequest request) { return read_probe(&node, std::move(request)); });
+}
+
+Task<Status> check_shared_bucket(Node* node) {
+  const auto survey =
+      std::make_shared<Survey>(AsyncCondition(node->executor), fmt::format("{:016x}", generate_random_id()));
+  CO_RETURN_IF_ERROR(co_await run_blocking(node->blocking_executor, [&] {
+    return node->object_store->put(make_probe_key(node->get_id()), survey->expected_content);
+  }));
+  for (const char* role : {"keeper", "pageserver"}) {
+    for (const catalog::NodePtr& peer : node->catalog->list_nodes(role)) {
+      // The record of a lost node may have the address that this one has now.
+      if (peer->node().id() == node->get_id() || peer->node().address() == node->record.node().address())
+        continue;
+      ++survey->running_count;
+      spawn(node->executor, request_probe(node, peer, survey));
+    }
+  }
+  const auto has_majority = [&] {
+    return survey->matching_count >=
+           std::max<size_t>(survey->differing_ids.size() + survey->running_count, 1);
+  };
+  co_await survey->changed.wait_until([&] { return has_majority() || survey->running_count == 0; });
+  if (has_majority()) co_return OkStatus();
+  if (survey->differing_ids.empty())
+    co_return absl::UnavailableError("no keeper or page server has confirmed that it has this node's bucket");
+  std::ranges::sort(survey->differing_ids);
+  co_return make_error(StatusCode::kFailedPrecondition,
+                       "{} cannot see what {} writes: its object_store settings must name their bucket",
+                       fmt::join(survey->differing_ids, ", "), node->get_id());
+}
+
+}  // namespace baton::node
