@@ -98,9 +98,18 @@ std::string sample_day_and_month_names(locale_t locale) {
   return read_items(locale, items);
 }
 
-Fingerprint digest_locale(int category_mask, const std::string& name,
-                          std::string (*sample_locale)(locale_t)) {
-  const locale_t locale = newlocale(category_mask, name.c_str(), nullptr);
+/// Returns null if the locale is missing. PostgreSQL validates names with setlocale, which accepts some that
+/// newlocale refuses.
+locale_t load_locale(int category, const std::string& name) {
+  const std::string previous_name = setlocale(category, nullptr);
+  if (setlocale(category, name.c_str()) == nullptr) return nullptr;
+  const locale_t locale = duplocale(LC_GLOBAL_LOCALE);
+  setlocale(category, previous_name.c_str());
+  return locale;
+}
+
+Fingerprint digest_locale(int category, const std::string& name, std::string (*sample_locale)(locale_t)) {
+  const locale_t locale = load_locale(category, name);
   if (locale == nullptr) return std::nullopt;
   const absl::Cleanup free_locale = [&] { freelocale(locale); };
   return sample_locale == nullptr ? "" : compute_digest(sample_locale(locale));
@@ -108,7 +117,7 @@ Fingerprint digest_locale(int category_mask, const std::string& name,
 
 /// The sample distinguishes definitions under one release. The release covers the code that compares strings.
 Fingerprint fingerprint_collation(const std::string& name) {
-  const Fingerprint digest = digest_locale(LC_COLLATE_MASK, name, sample_sort_keys);
+  const Fingerprint digest = digest_locale(LC_COLLATE, name, sample_sort_keys);
   return digest ? Fingerprint(fmt::format("{}/{}", gnu_get_libc_version(), *digest)) : std::nullopt;
 }
 
@@ -188,18 +197,18 @@ std::string read_time_zone(const fs::path& installation, const std::string& name
 Fingerprint compute_fingerprint(const fs::path& installation, const Resource& resource) {
   switch (resource.kind) {
     case Requirement::LOCALE:
-      return digest_locale(LC_ALL_MASK, resource.name, nullptr);
+      return digest_locale(LC_ALL, resource.name, nullptr);
     case Requirement::LOCALE_COLLATE:
       return fingerprint_collation(resource.name);
     case Requirement::LOCALE_CTYPE:
-      return digest_locale(LC_CTYPE_MASK, resource.name, sample_character_classes);
+      return digest_locale(LC_CTYPE, resource.name, sample_character_classes);
     case Requirement::LOCALE_MONETARY:
-      return digest_locale(LC_MONETARY_MASK, resource.name, sample_monetary_format);
+      return digest_locale(LC_MONETARY, resource.name, sample_monetary_format);
     case Requirement::LOCALE_NUMERIC:
-      return digest_locale(LC_NUMERIC_MASK, resource.name,
+      return digest_locale(LC_NUMERIC, resource.name,
                            [](locale_t locale) { return read_items(locale, {RADIXCHAR, THOUSEP}); });
     case Requirement::LOCALE_TIME:
-      return digest_locale(LC_TIME_MASK, resource.name, sample_day_and_month_names);
+      return digest_locale(LC_TIME, resource.name, sample_day_and_month_names);
     case Requirement::ICU_LOCALE:
       return fingerprint_icu_locale(resource.name);
     case Requirement::TIME_ZONE_RULES:

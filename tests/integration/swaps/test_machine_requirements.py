@@ -458,3 +458,19 @@ def test_each_session_gets_the_warnings_about_collation_versions_once(tenant):
             'collation "street" has version mismatch',
         ]
     tenant.run("swap", "--agent", "agent-2")
+
+
+@pytest.mark.parametrize(
+    "statement",
+    [
+        "ALTER ROLE app SET lc_time = 'C_US.UTF-8;'",
+        "ALTER ROLE app SET lc_monetary = 'C_US.U;TF=8'",
+        "CREATE DATABASE depot TEMPLATE template0 LOCALE_PROVIDER libc LOCALE 'C_US.UTF-8;'",
+    ],
+)
+def test_locale_name_that_only_setlocale_accepts_is_met(tenant, statement):
+    tenant.query(statement)
+    path = Path(tenant.get_status()["primary"]["data_dir"]) / "baton_replication_requirements"
+    wait_until(lambda: b"C_US" in path.read_bytes(), "the requirement")
+    tenant.run("swap", "--agent", "agent-2")
+    assert tenant.query("SELECT to_char(date '2027-01-10', 'TMMonth')", admin=False) == [("January",)]
