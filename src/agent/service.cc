@@ -6,6 +6,7 @@
 #include <boost/asio/as_tuple.hpp>
 
 #include "agent/health/disk_check.h"
+#include "agent/health/disk_growth.h"
 #include "agent/options.h"
 #include "agent/process/memory_limit.h"
 #include "agent/process/settings_trial.h"
@@ -29,6 +30,7 @@ constexpr Duration kHousekeepingInterval = 1s;
 constexpr Duration kMemoryCheckInterval = 500ms;
 constexpr Duration kShortageCheckInterval = 250ms;
 constexpr Duration kDiskCheckInterval = 250ms;
+constexpr Duration kDirectoryRemovalTimeout = 5s;
 constexpr Duration kCatalogRefreshTimeout = 1s;
 constexpr Duration kPageserverCheckTimeout = 1500ms;
 constexpr Duration kStartSettlingTimeout = 10s;
@@ -87,6 +89,8 @@ class AgentService : public node::Service {
   Task<> run_shortage_checks();
   Task<> relieve_memory_shortage();
   Task<> run_disk_checks();
+  /// Ends the compute that has `directory`, and waits until its files are removed.
+  Task<> reclaim_disk_space(std::filesystem::path directory);
   void update_disk_status(Status status);
 
   Options options_;
@@ -562,8 +566,28 @@ Task<> AgentService::relieve_memory_shortage() {
   co_await sleep_for(kHousekeepingInterval);
 }
 
+Task<> AgentService::reclaim_disk_space(std::filesystem::path directory) {
+  const Status cause = make_error(StatusCode::kResourceExhausted,
+                                  "the compute's files have left less than {} MiB of the disk of {}",
+                                  options_.min_free_disk_bytes / kMiB, context_->node.get_id());
+  for (const auto& [timeline, supervisor] : supervisors_) supervisor->end_compute(directory, cause);
+  const auto directory_exists = [&] {
+    std::error_code error;
+    return std::filesystem::exists(directory, error);
+  };
+  for (const TimePoint deadline = Clock::now() + kDirectoryRemovalTimeout;
+       Clock::now() < deadline && co_await run_blocking(context_->node.blocking_executor, directory_exists);)
+    co_await sleep_for(kDiskCheckInterval / 5);
+}
+
 Task<> AgentService::run_disk_checks() {
+  DiskGrowthTracker growth_tracker(context_->computes_directory, options_.min_free_disk_bytes);
   for (bool has_failed = false; !context_->is_stopping; co_await sleep_for(kDiskCheckInterval)) {
+    if (auto directory = co_await run_blocking(context_->node.blocking_executor,
+                                               [&] { return growth_tracker.find_cause_of_shortage(); })) {
+      co_await reclaim_disk_space(*std::move(directory));
+      has_failed = !context_->disk_status.ok();
+    }
     // The higher threshold for a return keeps a compute from moving back and forth.
     const uint64_t required_bytes = options_.min_free_disk_bytes * (context_->disk_status.ok() ? 1 : 2);
     Status status = co_await run_blocking(context_->node.blocking_executor, [&] {

@@ -94,6 +94,14 @@ Task<> TenantSupervisor::settle_start(Status cause, TimePoint deadline) {
   co_await changed_.wait_until([this] { return !starting_; }, deadline);
 }
 
+void TenantSupervisor::end_compute(const std::filesystem::path& directory, const Status& cause) {
+  if (running_ && running_->get_compute()->get_directory() == directory) running_->abandon(cause);
+  for (const auto& replica : replicas_) {
+    if (const auto info = replica->get_info(); info && info->data_directory() == directory)
+      replica->end_compute(cause);
+  }
+}
+
 Task<> TenantSupervisor::retire_replicas() {
   for (const auto& replica : std::vector(replicas_)) co_await Replica::retire(replica);
 }
@@ -431,6 +439,7 @@ Status TenantSupervisor::check_can_elect() const {
 
 Task<> TenantSupervisor::drain_primary(std::shared_ptr<TenantSupervisor> self) {
   TimePoint forced_time = TimePoint::max();
+  bool has_tried_clean_stop = false;
   for (TimePoint retry_time; self->should_hand_over(); co_await sleep_for(kHandoverRetryDelay)) {
     // A move that only balances the load is never forced.
     const catalog::NodePtr agent = self->context_.node.catalog->find_node(self->context_.node.get_id());
@@ -440,8 +449,12 @@ Task<> TenantSupervisor::drain_primary(std::shared_ptr<TenantSupervisor> self) {
     forced_time = is_required ? std::min(forced_time, Clock::now() + kMaxHandoverDeferral) : TimePoint::max();
     consensus::DrainOptions drain =
         Clock::now() < forced_time ? consensus::kOptionalDrain : consensus::kForcedDrain;
-    // A clean stop writes files.
-    if (!self->context_.disk_status.ok()) drain = {};
+    // A clean stop writes files, which only a disk that is short of space may still accept.
+    if (const Status& disk_status = self->context_.disk_status; !disk_status.ok()) {
+      const bool may_stop_cleanly =
+          absl::IsResourceExhausted(disk_status) && !std::exchange(has_tried_clean_stop, true);
+      drain = may_stop_cleanly ? consensus::kUrgentDrain : consensus::DrainOptions();
+    }
     co_await hand_over_primary(&self->context_.node, self->running_,
                                std::string(self->check_can_elect().message()), drain);
   }

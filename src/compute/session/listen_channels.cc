@@ -3,6 +3,7 @@
 #include <atomic>
 #include <utility>
 
+#include "compute/full_disk.h"
 #include "compute/shared_memory.h"
 #include "compute/spec.h"
 
@@ -12,6 +13,7 @@
 extern "C" {
 #include "access/xact.h"
 #include "commands/async.h"
+#include "utils/fmgrprotos.h"
 #include "utils/timestamp.h"
 }
 
@@ -20,6 +22,8 @@ namespace {
 
 /// For how long a compute keeps its first notifications for listeners that are still moving.
 constexpr int kRetentionMs = 60'000;
+/// A queue of this size may grow on a disk that is short of space.
+constexpr size_t kMaxExemptQueueBytes = size_t{1} << 20;
 
 /// An epoch has the term in these low bits, and the number of the term's earlier handovers above them.
 constexpr int kTermBitCount = 48;
@@ -43,7 +47,19 @@ std::string reported_entry;
 
 uint64_t get_epoch() { return state->handover_count << kTermBitCount | get_spec().attach().writer().term(); }
 
+/// The call also discards the notifications that no listener needs.
+size_t measure_queue_bytes() {
+  LOCAL_FCINFO(call, 0);
+  InitFunctionCallInfoData(*call, nullptr, 0, InvalidOid, nullptr, nullptr);
+  return static_cast<size_t>(DatumGetFloat8(pg_notification_queue_usage(call)) * max_notify_queue_pages *
+                             BLCKSZ);
+}
+
 void wait_until_notifications_are_allowed() {
+  if (is_disk_short()) {
+    if (const size_t queue_bytes = measure_queue_bytes(); queue_bytes > kMaxExemptQueueBytes)
+      check_disk_growth("queue a notification", queue_bytes);
+  }
   // Either this process sees the flag, or is_notification_committing sees the count.
   for (++state->committing_count; state->is_blocked; ++state->committing_count) {
     --state->committing_count;
@@ -58,6 +74,7 @@ void finish_notification_commit(XactEvent event, void* /*argument*/) {
 }
 
 bool should_retain_notifications() {
+  if (is_disk_short()) return false;
   const TimestampTz now = GetCurrentTimestamp();
   TimestampTz start_time = 0;
   return state->retention_start_time.compare_exchange_strong(start_time, now) ||

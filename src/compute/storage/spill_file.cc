@@ -123,6 +123,14 @@ void spill_page(const ForkId& fork, uint32_t block, const void* page) {
   ++storage.shared->counters.pages_spilled;
 }
 
+bool has_spilled_pages(const ForkId& fork) {
+  if (!SpillFile::may_exist(fork)) return false;
+  SpillFile file(fork, LW_SHARED);
+  const bool exists = !file.is_missing();
+  file.close_file(true, "open", ERROR);
+  return exists;
+}
+
 bool read_spilled_page(const ForkId& fork, uint32_t block, void* page) {
   if (!SpillFile::may_exist(fork)) return false;
   SpillFile file(fork, LW_SHARED);

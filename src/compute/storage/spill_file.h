@@ -19,6 +19,9 @@ bool needs_spill(const ForkId& fork, const void* page);
 /// Raises an error if the local disk is full.
 void spill_page(const ForkId& fork, uint32_t block, const void* page);
 
+/// Usually makes no system call.
+bool has_spilled_pages(const ForkId& fork);
+
 /// Returns whether the page is spilled, and then fills `page`. Usually makes no system call.
 bool read_spilled_page(const ForkId& fork, uint32_t block, void* page);
 

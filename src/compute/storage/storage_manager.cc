@@ -6,6 +6,7 @@
 #include <cstring>
 
 #include "compute/buffer_expiry.h"
+#include "compute/full_disk.h"
 #include "compute/log/unlogged_creations.h"
 #include "compute/storage/file_cache.h"
 #include "compute/storage/fork_sizes.h"
@@ -185,8 +186,20 @@ void check_block_count(const ForkId& fork, uint64_t block_count) {
           errmsg("cannot extend %s beyond %u blocks", get_fork_path(fork), MaxBlockNumber));
 }
 
+/// An eviction cannot fail the statement whose pages it writes to the local disk, so their extension does.
+void check_local_space(SMgrRelation relation, ForkNumber fork_number, BlockNumber block_count) {
+  const size_t size_bytes = size_t{block_count} * BLCKSZ;
+  if (!is_local(relation)) {
+    if (has_spilled_pages(make_fork_id(relation, fork_number)))
+      check_disk_growth("build an index", size_bytes);
+  } else if (!SmgrIsTemp(relation) && !InRecovery) {
+    check_disk_growth("extend an unlogged relation", size_bytes);
+  }
+}
+
 void extend_with_page(SMgrRelation relation, ForkNumber fork_number, BlockNumber block, const void* page,
                       bool skip_fsync) {
+  check_local_space(relation, fork_number, 1);
   if (is_local(relation)) return mdextend(relation, fork_number, block, page, skip_fsync);
   const ForkId fork = make_fork_id(relation, fork_number);
   check_block_count(fork, uint64_t{block} + 1);
@@ -206,6 +219,7 @@ void extend_with_page(SMgrRelation relation, ForkNumber fork_number, BlockNumber
 
 void extend_with_zeros(SMgrRelation relation, ForkNumber fork_number, BlockNumber block, int block_count,
                        bool skip_fsync) {
+  check_local_space(relation, fork_number, block_count);
   if (is_local(relation)) return mdzeroextend(relation, fork_number, block, block_count, skip_fsync);
   const ForkId fork = make_fork_id(relation, fork_number);
   check_block_count(fork, uint64_t{block} + block_count);

@@ -1,0 +1,104 @@
+"""A tenant whose files fill its agent's disk fails its own statement or compute, and no other tenant's."""
+
+import contextlib
+import time
+
+import psycopg
+import pytest
+
+from support.cluster import run_program
+from support.disks import mount_small_disks
+from support.waiting import wait_until
+
+SHORT_DISK_MESSAGE = "less than 48 MB of the compute's disk is free"
+SETTINGS = {"shared_buffers": "16MB", "wal_level": "logical", "shared_preload_libraries": "pg_stat_statements"}
+# The hashes slow a statement down, so that the agent's checks see the disk fill.
+WIDE_ROWS = """
+    SELECT int4range(id * 31 % 100003, 200000) AS weight, md5(repeat(id::text, 1000)) AS note,
+        ARRAY[(SELECT string_agg(sha512((id * part)::text::bytea), '') FROM generate_series(1, 12) AS part)] AS tags
+    FROM (SELECT generate_series(1, 140000) AS id)"""
+
+
+@pytest.fixture
+def disk(cluster, tmp_path):
+    """The disk of agent-1, which runs `writer` and `main`. The latter must keep its term and its unlogged row."""
+    with mount_small_disks(cluster, {"agent-1": 110, "agent-2": 110}, tmp_path) as mount_points:
+        cluster.create_tenant("writer", settings=SETTINGS)
+        for name in ("main", "writer"):
+            cluster.run("tenant", "swap", name, "--agent=agent-1")
+        cluster.query("CREATE UNLOGGED TABLE cart AS SELECT 1 AS id")
+        yield mount_points["agent-1"]
+
+
+def get_term(cluster, name):
+    return cluster.query("SELECT baton.get_term()", name=name)[0][0]
+
+
+@contextlib.contextmanager
+def expect_same_terms(cluster, *names):
+    expected_terms = [get_term(cluster, name) for name in names]
+    yield
+    # The agent needs two checks of its disk before it hands primaries over.
+    time.sleep(1.5)
+    assert [get_term(cluster, name) for name in names] == expected_terms
+    assert cluster.query("TABLE cart") == [(1,)]
+
+
+def fill_unlogged_table(cluster, connection):
+    connection.execute(f"CREATE UNLOGGED TABLE staging AS {WIDE_ROWS}")
+
+
+def build_index(cluster, connection):
+    connection.execute(f"CREATE TABLE parcel AS {WIDE_ROWS}")
+    # This operator class has no sorted build, so the index is logged only at the end.
+    connection.execute("CREATE INDEX ON parcel USING gist (weight) INCLUDE (tags) WITH (buffering = off)")
+
+
+def decode_transaction(cluster, connection):
+    connection.execute("SELECT pg_create_logical_replication_slot('feed', 'test_decoding')")
+    connection.execute(f"CREATE TABLE parcel AS {WIDE_ROWS}")
+    connection.execute("SET logical_decoding_work_mem = '4MB'")
+    connection.execute("SELECT count(*) FROM pg_logical_slot_peek_changes('feed', NULL, NULL)")
+
+
+def queue_notifications(cluster, connection):
+    with cluster.connect("writer") as listener:
+        listener.execute("LISTEN room")
+        listener.execute("BEGIN; SELECT")
+        for _ in range(165):
+            connection.execute("SELECT pg_notify('room', id || repeat('x', 7900)) FROM generate_series(1, 100) AS id")
+
+
+@pytest.mark.parametrize("write_files", [fill_unlogged_table, build_index, decode_transaction, queue_notifications])
+def test_only_the_statement_fails(cluster, disk, write_files):
+    with expect_same_terms(cluster, "main", "writer"), cluster.connect("writer", admin=True) as connection:
+        with pytest.raises(psycopg.errors.DiskFull, match=SHORT_DISK_MESSAGE):
+            write_files(cluster, connection)
+    assert list(disk.glob("computes/*/pg_replslot/*/*.spill")) == []
+
+
+def test_notifications_without_a_listener_are_not_retained_on_a_short_disk(cluster, disk):
+    with expect_same_terms(cluster, "main", "writer"), cluster.connect("writer") as connection:
+        for _ in range(165):
+            connection.execute("SELECT pg_notify('room', id || repeat('x', 7900)) FROM generate_series(1, 100) AS id")
+
+
+def test_compute_whose_files_have_grown_ends_instead_of_the_largest(cluster, disk):
+    cluster.query("CREATE UNLOGGED TABLE stock AS SELECT repeat('x', 1000) FROM generate_series(1, 42000)")
+    term = get_term(cluster, "writer")
+    with expect_same_terms(cluster, "main"), cluster.connect("writer") as connection:
+        for index in range(1, 120):
+            # pg_stat_statements stores the text of each distinct statement in a file.
+            with contextlib.suppress(psycopg.errors.SerializationFailure):
+                connection.execute(f"SELECT /* {'x' * 800000} */ " + ", ".join(["1"] * index))
+            time.sleep(0.05)
+            if get_term(cluster, "writer") > term:
+                break
+    assert "the compute's files have left less than 16 MiB" in cluster.run("tenant", "events", "writer").stdout
+
+
+def test_other_files_on_the_disk_make_primaries_move_with_their_unlogged_tables(cluster, disk):
+    free_bytes = int(run_program("df", "--output=avail", "--block-size=1", disk).stdout.split()[1])
+    run_program("fallocate", "--length", free_bytes - (12 << 20), disk / "filler")
+    wait_until(lambda: cluster.wait_for_primary()["primary"]["agent"] == "agent-2", "the handover")
+    assert cluster.query("TABLE cart") == [(1,)]
