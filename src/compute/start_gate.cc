@@ -1,5 +1,6 @@
 #include "compute/start_gate.h"
 
+#include <fcntl.h>
 #include <poll.h>
 #include <unistd.h>
 
@@ -20,6 +21,7 @@ namespace baton::compute {
 namespace {
 
 shmem_startup_hook_type previous_startup_hook = nullptr;
+int agent_descriptor = -1;
 
 /// Preallocation runs at up to 400 MB/s, and uses at most a fifth of a core.
 constexpr Duration kMinPreallocationPause = 5ms;
@@ -52,7 +54,9 @@ void wait_for_agent(WarmCache& cache) {
   }
   // The end of the stream means that the agent has exited.
   if (TEMP_FAILURE_RETRY(read(STDIN_FILENO, &byte, 1)) != 1) proc_exit(1);
-  if (std::freopen(DEVNULL, "r", stdin) == nullptr) ereport(FATAL, errmsg("cannot close standard input: %m"));
+  agent_descriptor = fcntl(STDIN_FILENO, F_DUPFD_CLOEXEC, 0);
+  if (agent_descriptor < 0 || std::freopen(DEVNULL, "r", stdin) == nullptr)
+    ereport(FATAL, errmsg("cannot move the agent's socket from standard input: %m"));
 }
 
 /// So far the postmaster has derived only the WAL segment size and data_checksums from pg_control.
@@ -82,6 +86,8 @@ void pass_start_gate() {
 }
 
 }  // namespace
+
+int get_agent_descriptor() { return agent_descriptor; }
 
 void init_start_gate() {
   if (get_spec().is_placeholder()) previous_startup_hook = std::exchange(shmem_startup_hook, pass_start_gate);

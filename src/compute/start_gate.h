@@ -11,4 +11,7 @@ namespace baton::compute {
 /// of the spec is final.
 void init_start_gate();
 
+/// Returns the gate's socket, which then carries common/agent_lease.h, or -1 if the postmaster had no gate.
+int get_agent_descriptor();
+
 }  // namespace baton::compute

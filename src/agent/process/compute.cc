@@ -1,5 +1,6 @@
 #include "agent/process/compute.h"
 
+#include <sys/socket.h>
 #include <unistd.h>
 
 #include <boost/asio/as_tuple.hpp>
@@ -11,6 +12,7 @@
 #include "agent/term/pageserver_client.h"
 #include "catalog/tenant_size.h"
 #include "common/address.h"
+#include "common/agent_lease.h"
 #include "common/crypto.h"
 #include "common/hot_page_list.h"
 #include "common/name_cache.h"
@@ -178,7 +180,8 @@ Task<Status> Compute::start(TimePoint deadline) {
   } else {
     // If this fails the postmaster has exited, which the reaper reports.
     (void)co_await gate_.async_write_some(asio::buffer("", 1), asio::as_tuple(asio::use_awaitable));
-    gate_.close();
+    spawn(context_.node.executor,
+          renew_lease(weak_from_this(), [](const Compute& compute) { return !compute.is_term_ready_; }));
   }
   for (int poll_count = 0; !is_postmaster_ready(); ++poll_count) {
     co_await sleep_for(poll_count < kFastReadinessPollCount ? kReadinessPollInterval
@@ -193,6 +196,24 @@ Task<Status> Compute::start(TimePoint deadline) {
   is_ready_ = true;
   update_tenant(tenant_);
   co_return OkStatus();
+}
+
+void Compute::confirm_ready_term() {
+  is_term_ready_ = true;
+  send_lease_byte(kTermReadyByte);
+}
+
+Task<> Compute::renew_lease(std::weak_ptr<Compute> weak_self, std::function<bool(const Compute&)> is_needed) {
+  for (;; co_await sleep_for(kLeaseRenewalInterval)) {
+    const auto self = weak_self.lock();
+    if (!self || !self->end_cause_.ok() || !is_needed(*self)) co_return;
+    self->send_lease_byte(kLeaseRenewalByte);
+  }
+}
+
+/// A failure means that the proposer has ended or reads nothing, and so sends no heartbeats either.
+void Compute::send_lease_byte(char byte) {
+  send(gate_.native_handle(), &byte, 1, MSG_DONTWAIT | MSG_NOSIGNAL);
 }
 
 void Compute::kill(const Status& cause) {

@@ -53,6 +53,10 @@ class Compute : public std::enable_shared_from_this<Compute> {
   [[nodiscard]] PrimaryLimits find_exceeded_limits() const;
   /// Returns once the postmaster accepts connections, or with an error once it has ended.
   Task<Status> start(TimePoint deadline = TimePoint::max());
+  /// Tells a primary that the keepers have published it as READY, which ends the lease of its start.
+  void confirm_ready_term();
+  /// Renews the primary's lease (common/agent_lease.h) until it ends or `is_needed` returns false.
+  static Task<> renew_lease(std::weak_ptr<Compute> weak_self, std::function<bool(const Compute&)> is_needed);
   /// Kills all processes and returns the reservation. Does nothing once get_end_cause is an error.
   void kill(const Status& cause);
   void send_signal(int signal_number) const;
@@ -108,6 +112,7 @@ class Compute : public std::enable_shared_from_this<Compute> {
   Status write_hosts_file();
   static Task<> refresh_hosts_file(std::weak_ptr<Compute> weak_self);
   void update_group_limits() const;
+  void send_lease_byte(char byte);
   Status replace_file(const std::string& name, const std::string& content) const;
   [[nodiscard]] bool is_postmaster_ready() const;
 
@@ -135,6 +140,7 @@ class Compute : public std::enable_shared_from_this<Compute> {
   std::optional<ComputeGroup> group_;
   bool is_running_ = false;
   bool is_ready_ = false;
+  bool is_term_ready_ = false;
   bool has_started_with_logical_wal_ = false;
   bool has_omitted_unlogged_relations_ = false;
   Status end_cause_;

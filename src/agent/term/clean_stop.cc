@@ -57,6 +57,10 @@ Task<StatusOr<std::optional<Lsn>>> CleanStop::request_stop(Mode mode) {
 Task<> CleanStop::run_attempt(std::shared_ptr<CleanStop> self) {
   Attempt& attempt = *self->attempt_;
   const auto is_running = [&] { return self->compute_->get_end_cause().ok(); };
+  spawn(self->context_.node.executor,
+        Compute::renew_lease(self->compute_, [self, renewed_attempt = self->attempt_](const Compute&) {
+          return self->attempt_ == renewed_attempt;
+        }));
   attempt.result = co_await self->stop_compute(attempt.mode);
   self->is_complete_ = attempt.result->ok();
   self->changed_.notify_all();

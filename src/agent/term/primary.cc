@@ -381,6 +381,7 @@ void Primary::handle_phase_change(Phase previous_phase) {
   if (!was_ready_ && previous_phase != Phase::kStartingCompute) record_step(get_phase_name(previous_phase));
   if (sequence.get_phase() == Phase::kReady) {
     was_ready_ = true;
+    compute_->confirm_ready_term();
     start_permit_.reset();
     const Duration duration = Clock::now() - start_time_;
     metrics::get_latency_histogram("baton_agent_swap_seconds", "Time from the decision to elect to READY")

@@ -47,6 +47,7 @@ constexpr Duration kTerminationInterval = 50ms;
 
 struct StopState {
   std::atomic<bool> is_stopped;
+  std::atomic<bool> are_sessions_handed_over;
   std::atomic<bool> has_inherited_state;
   std::atomic<uint32_t> direct_client_count;
   /// Of the last stop; 0 before the first one.
@@ -185,8 +186,27 @@ void register_direct_client() {
   wait_while_stopped();
 }
 
+void set_sessions_handed_over(bool is_handed_over) {
+  if (state != nullptr) state->are_sessions_handed_over = is_handed_over;
+}
+
+bool try_withdraw_handover() {
+  // A replica hands its sessions over only before its end.
+  if (state == nullptr || state->is_stopped) return false;
+  // Either this process sees the stop, or stop_cleanly sees the withdrawal.
+  state->are_sessions_handed_over = false;
+  const bool is_stopped = state->is_stopped;
+  if (is_stopped) state->are_sessions_handed_over = true;
+  return !is_stopped;
+}
+
 void stop_cleanly() {
   state->is_stopped = true;
+  if (!state->are_sessions_handed_over) {
+    ereport(LOG, errmsg("abandoning the clean stop, because the sessions have resumed"));
+    state->is_stopped = false;
+    return;
+  }
   if (!terminate_processes()) {
     ereport(LOG,
             errmsg("abandoning the clean stop, because a process has not ended within " INT64_FORMAT " ms",

@@ -13,6 +13,11 @@ void init_clean_stop();
 /// Call it when a client connects to the postmaster. Waits while the compute is stopped.
 void register_direct_client();
 
+/// The gateway reports whether it has handed its sessions over. Without that, a stop does nothing.
+void set_sessions_handed_over(bool is_handed_over);
+/// Withdraws that report, unless a stop has begun. Returns whether the gateway may admit sessions again.
+bool try_withdraw_handover();
+
 // These run in a control session, one at a time.
 
 /// Terminates every process that could run a transaction, except the agent's sessions, and commits the

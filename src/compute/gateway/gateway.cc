@@ -4,6 +4,8 @@
 
 #include <thread>
 
+#include "common/agent_lease.h"
+#include "compute/control/clean_stop.h"
 #include "compute/gateway/mailbox.h"
 #include "compute/log/reply_dependency.h"
 #include "compute/session/listen_channels.h"
@@ -84,6 +86,7 @@ void Gateway::run_iteration() {
   if (drain_) advance_drain();
   wake_time_ = sessions_.get_scheduler().dispatch_sessions(now_);
   if (drain_) wake_by(now_ + kRecheckInterval);
+  if (handover_phase_ == HandoverPhase::kDone && !drain_) limit_handover_time();
   if (BackendTable::flush_wakeups()) wake_by(now_ + Scheduler::kPollInterval);
   flush_links();
 }
@@ -306,11 +309,20 @@ void Gateway::abandon_all_sessions() {
 
 void Gateway::send_handover() {
   handover_phase_ = HandoverPhase::kDone;
+  handover_deadline_ = now_ + kAgentLeaseDuration;
+  set_sessions_handed_over(true);
   for (auto& [descriptor, link] : links_) {
     if (const auto handover = std::exchange(link.handover, std::nullopt)) {
       link::append_protobuf(link.connection.get_batch(), MessageType::kHandover, 0, *handover);
     }
   }
+}
+
+void Gateway::limit_handover_time() {
+  if (now_ < handover_deadline_) return wake_by(handover_deadline_);
+  handover_deadline_ = now_ + kLeaseRenewalInterval;
+  if (try_withdraw_handover()) resume_sessions();
+  wake_by(handover_deadline_);
 }
 
 void Gateway::finish_drain(const std::string& error) {
@@ -327,6 +339,7 @@ void Gateway::finish_drain(const std::string& error) {
 void Gateway::resume_sessions() {
   finish_drain("the drain was canceled");
   handover_phase_ = HandoverPhase::kNone;
+  set_sessions_handed_over(false);
   session::unblock_notifications();
   sessions_.set_paused(false);
   for (auto& [descriptor, link] : links_) {

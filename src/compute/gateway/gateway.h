@@ -60,6 +60,8 @@ class Gateway {
   void advance_drain();
   void abandon_all_sessions();
   void send_handover();
+  /// Resumes the sessions if the agent has followed the handover with neither a stop nor a resumption.
+  void limit_handover_time();
   void finish_drain(const std::string& error);
   void resume_sessions();
 
@@ -82,6 +84,7 @@ class Gateway {
   bool is_suspension_ = false;
   HandoverPhase handover_phase_ = HandoverPhase::kNone;
   TimePoint notification_deadline_;
+  TimePoint handover_deadline_;
   Lsn handover_lsn_;
 };
 

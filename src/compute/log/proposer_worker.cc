@@ -10,6 +10,7 @@
 #include "compute/log/batch_pacer.h"
 #include "compute/log/bulk_window.h"
 #include "compute/log/keeper_listener.h"
+#include "compute/log/lease_monitor.h"
 #include "compute/log/quorum_flush.h"
 #include "compute/log/replica_feedback.h"
 #include "compute/log/unlogged_creations.h"
@@ -65,6 +66,7 @@ class ProposerWorker final : KeeperListener {
       exit_if_fenced();
       const TimePoint now = Clock::now();
       publish_commits(now);
+      exit_if_lease_has_expired(now);
       if (now >= pacer_.get_next_batch_time()) copy_inserted_wal(now);
       update_commit_demand(now);
       const TimePoint deadline = send_messages(now);
@@ -126,6 +128,14 @@ class ProposerWorker final : KeeperListener {
     if (!proposer_.is_fenced()) return;
     ereport(LOG, errmsg("terminating: term %s is fenced at commit_lsn %s",
                         to_string(proposer_.get_term()).c_str(), to_string(published_commit_lsn_).c_str()));
+    terminate_compute();
+  }
+
+  void exit_if_lease_has_expired(TimePoint now) {
+    if (!lease_monitor_.has_lease_expired(now, published_commit_lsn_, proposer_.is_attached_to_quorum()))
+      return;
+    ereport(LOG, errmsg("terminating: term %s serves no client, and its agent does not respond",
+                        to_string(proposer_.get_term()).c_str()));
     terminate_compute();
   }
 
@@ -247,6 +257,7 @@ class ProposerWorker final : KeeperListener {
   std::optional<Lsn> waived_creation_lsn_;
   WalRing ring_;
   BatchPacer pacer_;
+  LeaseMonitor lease_monitor_;
   consensus::Proposer proposer_;
   rpc::ChannelSet connections_;
   proto::AppendAck ack_;
