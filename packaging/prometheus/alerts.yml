@@ -31,6 +31,11 @@ groups:
         for: 1m
         labels: {severity: warning}
         annotations: {summary: "The second bucket lacks {{ $value | humanizeDuration }} of {{ $labels.tenant }}"}
+      - alert: BatonBackupUnattended
+        expr: absent(baton_controller_is_backup_job_known == 1)
+        for: 1m
+        labels: {severity: warning}
+        annotations: {summary: "No controller can read the backup jobs, so a continuous backup may have stopped"}
       - alert: BatonLogQuotaNearlyFull
         expr: max by (tenant) (baton_keeper_log_quota_usage_ratio) > 0.6
         for: 1m

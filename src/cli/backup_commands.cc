@@ -1,3 +1,4 @@
+#include <absl/strings/ascii.h>
 #include <absl/time/time.h>
 
 #include <thread>
@@ -49,7 +50,13 @@ StatusOr<proto::BackupBucket> read_bucket_file(const std::filesystem::path& path
   bucket.set_credentials_command(options.credentials_command);
   bucket.set_is_virtual_hosted(options.is_virtual_hosted);
   if (options.ca_file.empty()) return bucket;
-  ASSIGN_OR_RETURN(*bucket.mutable_extra_authorities(), read_file(options.ca_file));
+  ASSIGN_OR_RETURN(std::string authorities, read_file(options.ca_file));
+  if (authorities.find("-----BEGIN ") == std::string::npos)
+    return make_error(StatusCode::kInvalidArgument, "object_store.ca_file={} has no PEM certificate",
+                      options.ca_file);
+  // The field must be UTF-8, and only the text around the certificates can be other than ASCII.
+  std::erase_if(authorities, [](char character) { return !absl::ascii_isascii(character); });
+  bucket.set_extra_authorities(std::move(authorities));
   return bucket;
 }
 

@@ -107,12 +107,19 @@ class S3Store : public ObjectStore {
     S3Request request{.method = "GET", .query = {{"list-type", "2"}, {"prefix", prefix}}};
     if (!start_after.empty()) request.query["start-after"] = start_after;
     std::vector<ObjectInfo> objects;
-    while (objects.size() < max_count) {
-      request.query["max-keys"] = std::to_string(std::min(kMaxKeysPerRequest, max_count - objects.size()));
+    for (size_t skipped_count = 0; objects.size() < max_count;) {
+      request.query["max-keys"] = std::to_string(std::min(
+          kMaxKeysPerRequest, std::min(kMaxKeysPerRequest, max_count - objects.size()) + skipped_count));
       ASSIGN_OR_RETURN(const pugi::xml_document document, fetch_document(request, "ListBucketResult"));
       const pugi::xml_node page = document.document_element();
       for (const pugi::xml_node entry : page.children("Contents")) {
-        objects.push_back({entry.child_value("Key"), entry.child("Size").text().as_ullong()});
+        ObjectInfo object{entry.child_value("Key"), entry.child("Size").text().as_ullong()};
+        // Other tools store a marker for each directory, and SeaweedFS can list start_after itself.
+        if (object.key.ends_with('/') || object.key == start_after) {
+          ++skipped_count;
+        } else if (objects.size() < max_count) {
+          objects.push_back(std::move(object));
+        }
       }
       if (!page.child("IsTruncated").text().as_bool()) break;
       const std::string token = page.child_value("NextContinuationToken");

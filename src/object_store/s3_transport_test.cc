@@ -56,6 +56,18 @@ TEST_F(S3TransportTest, VirtualHostedAddressHasBucketInHost) {
               testing::StartsWith("bucket." + host + "/key "));
 }
 
+TEST_F(S3TransportTest, ListingOmitsDirectoryMarkersAndItsStartKey) {
+  start_server([](const ServerRequest&) {
+    return Response{
+        .body =
+            "<ListBucketResult><Contents><Key>a</Key></Contents><Contents><Key>b/</Key></Contents>"
+            "<Contents><Key>b/c</Key></Contents></ListBucketResult>"};
+  });
+
+  EXPECT_THAT(make_s3_store(options_)->list("", "a").value(),
+              testing::ElementsAre(testing::Field(&ObjectInfo::key, "b/c")));
+}
+
 TEST(SignatureTest, DoesNotDependOnEarlierSignatures) {
   for (const auto& [secret_key, region, date] :
        {std::tuple("first", "east", "20270101T000000Z"), std::tuple("second", "east", "20270101T000000Z"),

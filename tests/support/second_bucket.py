@@ -1,10 +1,13 @@
 """A second bucket for `baton backup`."""
 
+import contextlib
 import json
 import shutil
+from datetime import datetime, timezone
 
 from support.cluster import Cluster
-from support.control_plane import list_etcd_keys
+from support.control_plane import list_etcd_keys, make_s3_client
+from support.page_store import list_objects
 from support.processes import kill_trees
 from support.waiting import wait_until
 
@@ -27,6 +30,35 @@ def start_empty_site(cluster, node_options=None):
     cluster.host = Cluster(cluster.directory).host
     cluster.start(node_options=node_options)
     cluster.run("tenant", "delete", "main")
+
+
+@contextlib.contextmanager
+def replace_objects(bucket, substring, content=None):
+    """Overwrites the objects whose keys have substring during the block, or without content removes them."""
+    client = make_s3_client(bucket)
+    keys = list_objects(bucket, substring)
+    originals = {key: client.get_object(Bucket="baton", Key=key)["Body"].read() for key in keys}
+    assert originals
+    for key in originals:
+        if content is None:
+            client.delete_object(Bucket="baton", Key=key)
+        else:
+            client.put_object(Bucket="baton", Key=key, Body=content)
+    yield
+    for key, original in originals.items():
+        client.put_object(Bucket="baton", Key=key, Body=original)
+
+
+def wait_for_streams(cluster):
+    """Returns once the continuous backup has every earlier commit."""
+
+    def is_current():
+        entries = json.loads(cluster.run("backup", "status", "--json", check=False).stdout)["timelines"]
+        times = [datetime.fromisoformat(entry["complete_until"]) for entry in entries if entry["state"] == "active"]
+        return times and min(times) > start_time
+
+    start_time = datetime.now(timezone.utc)
+    wait_until(is_current, "the streams")
 
 
 def wait_for_expiry(cluster, timeline):

@@ -220,6 +220,9 @@ Task<> BackupService::run_restoration(proto::BackupJob job) {
 }
 
 void BackupService::collect_metrics(metrics::Snapshot& snapshot) const {
+  snapshot.add_gauge("baton_controller_is_backup_job_known",
+                     "Whether this controller runs the continuous backup, or leads and has found none", {},
+                     continuous_backup_ || (election_.is_leader() && reload_error_.ok()) ? 1 : 0);
   if (continuous_backup_) continuous_backup_->collect_metrics(snapshot);
 }
 

@@ -10,6 +10,7 @@ constexpr Duration kStreamRequestInterval = 500ms;
 constexpr Duration kStreamRequestTimeout = 1s;
 /// Compaction and expiry change a timeline without new WAL.
 constexpr Duration kIdleCopyInterval = 6h;
+constexpr Duration kMinStallDuration = 5s;
 constexpr Duration kMaxRetryDelay = 30s;
 constexpr uint64_t kMaxReplayBytes = 512 * kMiB;
 /// As many again may be timelines without a copy, so that a new tenant waits for no other.
@@ -92,7 +93,11 @@ bool ContinuousBackup::is_copy_due(const proto::TenantRecord& record, const Time
            (copy->second.is_final() ? kIdleCopyInterval : std::min(time_since_end / 4, copy_interval_));
   }
   const uint64_t new_bytes = state.streamed.lsn() - std::min(state.streamed.lsn(), copy->second.end_lsn());
-  return new_bytes >= kMaxReplayBytes || age >= (new_bytes > 0 ? copy_interval_ : kIdleCopyInterval);
+  // A stream stalls if the cluster has deleted the WAL at its position, and only a copy moves that.
+  const bool is_stalled = std::chrono::microseconds(get_unix_time_us() - state.streamed.time_us()) >=
+                          std::max(copy_interval_, kMinStallDuration);
+  return new_bytes >= kMaxReplayBytes ||
+         age >= (new_bytes > 0 || is_stalled ? copy_interval_ : kIdleCopyInterval);
 }
 
 void ContinuousBackup::start_due_copies() {

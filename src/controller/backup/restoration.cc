@@ -317,6 +317,9 @@ class Restoration {
     request.set_name(adoption->record.name());
     request.set_is_undeletion(true);
     request.set_deleted_tenant_id(get_tenant_id(adoption->record).value);
+    // A past expiry would delete the tenant at once.
+    if (adoption->record.expires_at_us() > get_unix_time_us())
+      request.mutable_options()->set_expires_at_us(adoption->record.expires_at_us());
     request.set_restored_timeline(adoption->record.timeline());
     CO_ASSIGN_OR_RETURN(const TenantRecord tenant, co_await create_tenant(&cluster_, request));
     if (!catalog::preloads_library(tenant, "pg_cron")) co_return OkStatus();

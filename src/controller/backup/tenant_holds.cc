@@ -75,6 +75,7 @@ Task<Status> wait_for_archivals(Cluster* cluster, backup::Records records) {
     for (; record.has_history_end(); co_await sleep_for(100ms)) {
       CO_ASSIGN_OR_RETURN(const auto deletion, co_await read_deletion(cluster, record));
       if (!deletion || catalog::get_timeline_state(*deletion) != proto::TIMELINE_SEALED) break;
+      co_await cluster->monitor.recheck_down_nodes();
       const bool are_nodes_live = std::ranges::all_of(list_awaited_nodes(*cluster, *deletion),
                                                       std::bind_front(&Cluster::is_live, cluster));
       if (Clock::now() >= start_time + (are_nodes_live ? kArchivalTimeout : kDownNodeTimeout)) break;

@@ -44,6 +44,13 @@ def make_keeper_series(name, *values):
 
 CASES = {
     "BackupLagging": make_tenant_case("controller_backup_lag_seconds", 30, 2, "The second bucket lacks 30s of depot"),
+    "BackupUnattended": make_node_case(
+        "controller_is_backup_job_known",
+        "1x10 stale",
+        1,
+        "No controller can read the backup jobs, so a continuous backup may have stopped",
+        {'baton_controller_is_backup_job_known{instance="b"}': "0x60"},
+    ),
     "TenantsUnavailable": make_node_case("controller_unavailable_tenants", 2, 0, "2 tenants are unavailable"),
     "NoProxyAnswers": make_case(
         'baton_node_info{role="proxy"}', "1x10 stale", 1, "No proxy answers, so no client can connect"

@@ -56,8 +56,11 @@ def test_move_ignores_a_purged_tenant_of_the_same_name(cluster, bucket):
     assert len(bucket.read_report(cluster, "verify")["timelines"]) == 1
 
 
-def test_move_with_a_keeper_down_names_that_keeper_and_loses_no_commit(cluster, bucket):
+@pytest.mark.parametrize("is_continuous", [False, True])
+def test_move_with_a_keeper_down_names_that_keeper_and_loses_no_commit(cluster, bucket, is_continuous):
     cluster.create_tenant("depot")
+    if is_continuous:
+        bucket.run_backup(cluster, "create", "--continuous")
     cluster.stop_node("keeper-3")
     with WriteLoad(cluster.get_url("depot")) as load:
         cluster.run("tenant", "delete", "depot")
@@ -73,7 +76,8 @@ def test_move_with_a_keeper_down_names_that_keeper_and_loses_no_commit(cluster, 
             bucket.run_backup(cluster, "create", "--tenant=depot")
 
 
-def test_move_beside_a_continuous_backup_waits_for_the_final_copy(cluster, bucket):
+@pytest.mark.parametrize("latency_ms", [0, 300])
+def test_move_beside_a_continuous_backup_waits_for_the_final_copy(cluster, bucket, latency_ms):
     url = create_item_tenant(cluster, "depot")
     cluster.run("tenant", "delete", "main", "--purge")
     bucket.run_backup(cluster, "create", "--continuous")
@@ -81,7 +85,7 @@ def test_move_beside_a_continuous_backup_waits_for_the_final_copy(cluster, bucke
     run_sql(url, "INSERT INTO item SELECT generate_series(1, 1000)")
     cluster.run("tenant", "delete", "depot")
     bucket.run("blob", "fault", "--clear")
-    bucket.run("blob", "fault", "--latency-ms=300")
+    bucket.run("blob", "fault", f"--latency-ms={latency_ms}")
     [entry] = bucket.read_report(cluster, "create", "--tenant=depot")["timelines"]
     assert entry["is_final"]
     cluster.run("backup", "stop")

@@ -4,14 +4,13 @@ import json
 import shutil
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
-from datetime import datetime, timezone
 
 import pytest
 
 from support.control_plane import make_s3_client
 from support.items import create_item_tenant, insert_item, list_items, run_sql
 from support.page_store import get_timeline, list_objects
-from support.second_bucket import SecondBucket, destroy_site, wait_for_expiry
+from support.second_bucket import SecondBucket, destroy_site, wait_for_expiry, wait_for_streams
 from support.waiting import wait_until
 
 
@@ -29,18 +28,6 @@ def site(tmp_path):
         yield site
     finally:
         site.destroy()
-
-
-def wait_for_streams(cluster):
-    """Returns once the continuous backup has every earlier commit."""
-
-    def is_current():
-        entries = json.loads(cluster.run("backup", "status", "--json", check=False).stdout)["timelines"]
-        times = [datetime.fromisoformat(entry["complete_until"]) for entry in entries if entry["state"] == "active"]
-        return times and min(times) > start_time
-
-    start_time = datetime.now(timezone.utc)
-    wait_until(is_current, "the streams")
 
 
 @pytest.mark.parametrize("is_streamed", [False, True])

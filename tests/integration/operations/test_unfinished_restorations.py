@@ -1,34 +1,19 @@
 """Other commands, and delayed deletions, between the start and the end of a `backup restore`."""
 
 import base64
-import contextlib
+import re
+from urllib.parse import urlsplit
 
 from support.control_plane import call_etcd, encode_base64, list_stored_timelines, make_s3_client
+from support.holding_relay import HoldingRelay
 from support.items import create_item_tenant, insert_item, list_items, run_sql
 from support.page_store import get_timeline, list_objects
 from support.processes import freeze_tree, resume_processes
 from support.rpc import is_refused_by_node
-from support.second_bucket import wait_for_expiry
+from support.second_bucket import replace_objects, wait_for_expiry
 from support.waiting import wait_until
 
 RESTORE_FLAGS = ("--tenant=depot", "--accept-data-loss")
-
-
-@contextlib.contextmanager
-def replace_objects(bucket, substring, content=None):
-    """Overwrites the objects whose keys have substring during the block, or without content removes them."""
-    client = make_s3_client(bucket)
-    keys = list_objects(bucket, substring)
-    originals = {key: client.get_object(Bucket="baton", Key=key)["Body"].read() for key in keys}
-    assert originals
-    for key in originals:
-        if content is None:
-            client.delete_object(Bucket="baton", Key=key)
-        else:
-            client.put_object(Bucket="baton", Key=key, Body=content)
-    yield
-    for key, original in originals.items():
-        client.put_object(Bucket="baton", Key=key, Body=original)
 
 
 def list_items_at(cluster, time):
@@ -152,3 +137,21 @@ def test_restoration_awaits_a_page_server_that_was_paused_during_a_deletion(clus
         resume_processes(processes)
     bucket.run_backup(cluster, "restore", "--tenant=depot")
     assert list_items(cluster.get_url("depot")) == [1]
+
+
+def test_restoration_repeats_a_failed_deletion_of_its_pin(cluster, bucket):
+    def make_relay(address):
+        relay = HoldingRelay(f"postgresql://{address}", "pins/[0-9a-f]+</Key>", holds_reply=False)
+        relay.release(disconnect=True)
+        return relay
+
+    back_up_and_purge(cluster, bucket)
+    # Each relay drops one deletion, because the HTTP client repeats the first on a new connection.
+    with make_relay(urlsplit(make_s3_client(bucket).meta.endpoint_url).netloc) as inner, make_relay(
+        inner.address
+    ) as outer:
+        settings = re.sub("endpoint = .*", f'endpoint = "http://{outer.address}"', bucket.settings_path.read_text())
+        bucket.settings_path.write_text(settings)
+        bucket.run_backup(cluster, "restore")
+        inner.wait_until_holding()
+        assert not list_objects(bucket, "baton-backup/pins/")

@@ -1,0 +1,19 @@
+# The backup of a site that had returned to a snapshot mixed two histories
+
+**Found by** an independent tester (a model), on backup and restore.
+
+**Symptom.** `backup create` and `backup verify` succeeded, but the copy lacked the new commits. Tenants and timelines from after the
+snapshot were dropped.
+
+**Cause.** The copy skipped each WAL range that the bucket had, and took a tenant's absence for its purge.
+
+**Fix.** A run copies or streams a timeline only if it knows the tenant's last timeline in the index, the copy is not ahead, and the last 64
+KiB of WAL that both have are equal. It drops a tenant only with a record or a tombstone of it.
+
+**Rejected.** Terms would be exact, but existing copies have none.
+
+**Cost.** At its start, a run reads each batch's header and up to eight parts per timeline from each bucket; not measured. The comparison is
+made once per run.
+
+**Test.** `test_site_that_has_returned_to_a_snapshot_keeps_the_copies_of_its_later_commits` in
+`tests/integration/operations/test_replaced_copies.py`. It fails on 0.2.0.
