@@ -5,6 +5,7 @@
 #include "common/crypto.h"
 #include "controller/api/audit_log.h"
 #include "controller/api/tokens.h"
+#include "controller/operation/audit_entry.h"
 #include "controller/operation/requests.h"
 #include "http/server.h"
 #include "http/url.h"
@@ -125,10 +126,8 @@ class Server {
     entry.set_project(call.actor.project());
     if (route.path.starts_with("/v1/tenants/") && validate_tenant_name(call.subject).ok())
       entry.set_tenant_name(call.subject);
-    if (const catalog::TenantPtr tenant = cluster_->node.catalog->find_tenant(entry.tenant_name())) {
-      entry.set_tenant_id(catalog::get_tenant_id(*tenant).value);
-      entry.set_project(tenant->project());
-    }
+    if (const catalog::TenantPtr tenant = cluster_->node.catalog->find_tenant(entry.tenant_name()))
+      set_audited_tenant(*tenant, entry);
     entry.mutable_changes()->Assign(call.changes.begin(), call.changes.end());
     entry.set_error_code(status.raw_code());
     entry.set_error_message(std::string(status.message()));

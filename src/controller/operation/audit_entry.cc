@@ -2,7 +2,7 @@
 
 #include "catalog/timeline_records.h"
 #include "cluster_status/tenant_record.h"
-#include "controller/operation/state_machine.h"
+#include "controller/operation/steps.h"
 
 namespace baton::controller {
 namespace {
@@ -45,6 +45,12 @@ void record_changes(const std::optional<proto::TenantRecord>& previous,
   }
 }
 
+void set_audited_tenant(const proto::TenantRecord& tenant, proto::AuditEntry& entry) {
+  if (!is_visible(entry.actor(), tenant)) return;
+  entry.set_tenant_id(catalog::get_tenant_id(tenant).value);
+  entry.set_project(tenant.project());
+}
+
 proto::AuditEntry make_audit_entry(const proto::Operation& operation,
                                    const std::optional<proto::TenantRecord>& tenant) {
   proto::AuditEntry entry;
@@ -55,10 +61,7 @@ proto::AuditEntry make_audit_entry(const proto::Operation& operation,
   entry.set_tenant_name(operation.tenant_name());
   entry.set_tenant_id(operation.tenant_id());
   entry.set_project(operation.is_committed() ? operation.project() : operation.actor().project());
-  if (!operation.is_committed() && tenant) {
-    entry.set_tenant_id(catalog::get_tenant_id(*tenant).value);
-    entry.set_project(tenant->project());
-  }
+  if (!operation.is_committed() && tenant) set_audited_tenant(*tenant, entry);
   *entry.mutable_changes() = operation.changes();
   entry.set_error_code(operation.error_code());
   entry.set_error_message(operation.error_message());

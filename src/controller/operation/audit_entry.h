@@ -16,6 +16,9 @@ std::string get_audit_key(const proto::AuditEntry& entry);
 void record_changes(const std::optional<proto::TenantRecord>& previous,
                     const std::optional<proto::TenantRecord>& current, proto::Operation& operation);
 
+/// Files `entry` under `tenant` and its project, unless that tenant does not exist for the entry's actor.
+void set_audited_tenant(const proto::TenantRecord& tenant, proto::AuditEntry& entry);
+
 /// `tenant` is the record that has the name of the ended `operation`.
 proto::AuditEntry make_audit_entry(const proto::Operation& operation,
                                    const std::optional<proto::TenantRecord>& tenant);

@@ -15,15 +15,10 @@ bool purges_now(const Operation& operation) {
   return operation.deletion().purges_history() && operation.actor().is_admin();
 }
 
-std::vector<DeletionState> list_visible_deletions(const StepContext& context) {
+std::vector<DeletionState> assess_deletions(const StepContext& context) {
   std::vector<catalog::TenantPtr> tenants;
   if (context.tenant) tenants.push_back(std::make_shared<TenantRecord>(*context.tenant));
-  std::vector<DeletionState> states =
-      assess_retention(context.deletions, tenants, context.observations.time_us);
-  std::erase_if(states, [&](const DeletionState& state) {
-    return !is_visible(context.operation.actor(), state.deletion.tenant());
-  });
-  return states;
+  return assess_retention(context.deletions, tenants, context.observations.time_us);
 }
 
 /// Each transaction has one Deletion, because a tenant can have more of them than etcd accepts in one.
@@ -34,7 +29,7 @@ Transition store_deletion(const StepContext& context, Deletion deletion) {
 }
 
 std::optional<Transition> mark_name_reused(const StepContext& context, const TenantRecord& purged) {
-  std::vector<Deletion> deletions = list_unmarked_predecessors(list_visible_deletions(context), purged);
+  std::vector<Deletion> deletions = list_unmarked_predecessors(assess_deletions(context), purged);
   if (deletions.empty()) return std::nullopt;
   deletions.front().set_is_name_reused(true);
   return store_deletion(context, deletions.front());
@@ -71,12 +66,12 @@ Action delete_active_tenant(const StepContext& context) {
 
 Action purge_deleted_tenant(const StepContext& context) {
   const proto::DeleteTenantRequest& request = context.operation.deletion();
-  std::vector<DeletionState> states = list_visible_deletions(context);
+  std::vector<DeletionState> states = assess_deletions(context);
   // An undeleted tenant keeps the record of its deletion as a former timeline.
   std::erase_if(states, [&](const DeletionState& state) {
     return context.tenant && get_tenant_id(state.deletion.tenant()) == get_tenant_id(*context.tenant);
   });
-  const StatusOr<TenantRecord> record = select_tenant_to_purge(states, request);
+  const StatusOr<TenantRecord> record = select_tenant_to_purge(states, request, context.operation.actor().project());
   if (!record.ok()) return context.finish_operation(record.status());
   if (auto transition = mark_name_reused(context, *record)) return *transition;
   Deletion deletion = *std::ranges::find(context.deletions, record->timeline(),

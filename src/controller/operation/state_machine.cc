@@ -182,9 +182,13 @@ Status check_request(const Operation& operation, const std::optional<TenantRecor
   const std::string& name = operation.tenant_name();
   const bool is_active = tenant && tenant->state() == TenantRecord::ACTIVE;
   if (operation.has_cleanup()) return OkStatus();
-  if (operation.has_creation())
-    return is_active ? make_error(StatusCode::kAlreadyExists, "tenant {:?} already exists", name)
-                     : OkStatus();
+  if (operation.has_creation()) {
+    if (!is_active) return OkStatus();
+    // A client that repeats a creation takes AlreadyExists for success.
+    if (!is_visible(operation.actor(), *tenant))
+      return make_error(StatusCode::kFailedPrecondition, "tenant {:?} already exists in another project", name);
+    return make_error(StatusCode::kAlreadyExists, "tenant {:?} already exists", name);
+  }
   if (operation.has_deletion() && !selects_active_tenant(operation, tenant)) {
     const bool may_select_deleted =
         operation.deletion().purges_history() && !operation.deletion().has_expected_timeline();

@@ -117,12 +117,12 @@ std::vector<TenantRecord> select_deleted_tenants(const std::vector<DeletionState
 }
 
 StatusOr<TenantRecord> select_tenant_to_purge(const std::vector<DeletionState>& states,
-                                              const proto::DeleteTenantRequest& request) {
+                                              const proto::DeleteTenantRequest& request, const std::string& project) {
   const std::string& name = request.name();
   std::vector<TenantId> ids;
   TenantRecord selected;
   for (const TenantRecord& tenant : select_deleted_tenants(states)) {
-    if (tenant.name() != name) continue;
+    if (tenant.name() != name || (!project.empty() && tenant.project() != project)) continue;
     if (request.has_tenant_id() && get_tenant_id(tenant).value == request.tenant_id()) return tenant;
     ids.push_back(get_tenant_id(tenant));
     selected = tenant;
