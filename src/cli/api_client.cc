@@ -38,17 +38,35 @@ proto::ApiRequest make_request(const std::string& method, const std::string& pat
   return request;
 }
 
+Status check_controller_urls(const std::filesystem::path& directory, const std::vector<std::string>& urls) {
+  ASSIGN_OR_RETURN(const auto cluster, ClusterClient::open(directory));
+  ASSIGN_OR_RETURN(const auto controllers, cluster->list_nodes("controller"));
+  for (const std::string& url : urls) {
+    const auto has_url = [&](const proto::NodeRecord& record) {
+      return !record.http_address().empty() && make_http_url(record.http_address()) == absl::StripSuffix(url, "/");
+    };
+    if (std::ranges::none_of(controllers, has_url))
+      return make_error(StatusCode::kInvalidArgument, "no controller of that directory has the URL {}", url);
+  }
+  return OkStatus();
+}
+
+/// Only the codes that a repeatable command accepts are distinguished.
+Status parse_error(const Json& error) {
+  const std::string message = error.value("message", "");
+  for (const StatusCode code : {StatusCode::kNotFound, StatusCode::kAlreadyExists}) {
+    Status status(code, message);
+    if (error.value("code", "") == controller::api::classify_error(status).name) return status;
+  }
+  return absl::UnknownError(message);
+}
+
 StatusOr<Json> parse_response(const proto::ApiResponse& response) {
   Json document = Json::parse(response.body(), nullptr, /*allow_exceptions=*/false);
   if (document.is_object() && response.status() < 300) return document;
   if (!document.is_object() || !document["error"].is_object())
     return make_error(StatusCode::kUnavailable, "HTTP {}: {}", response.status(), response.body());
-  const std::string message = document["error"].value("message", "");
-  for (const StatusCode code : {StatusCode::kNotFound, StatusCode::kAlreadyExists}) {
-    Status status(code, message);
-    if (document["error"].value("code", "") == controller::api::classify_error(status).name) return status;
-  }
-  return absl::UnknownError(message);
+  return parse_error(document["error"]);
 }
 
 }  // namespace
@@ -59,12 +77,17 @@ std::vector<std::string> list_api_urls() {
 
 std::string get_client_address() { return fmt::format("{}@{}", getuid(), asio::ip::host_name()); }
 
-StatusOr<ApiClient> ApiClient::open(const std::filesystem::path& directory) {
+StatusOr<ApiClient> ApiClient::open(const std::filesystem::path& directory, bool is_directory_explicit) {
   ApiClient client;
   client.urls_ = list_api_urls();
   if (client.urls_.empty()) {
     ASSIGN_OR_RETURN(client.cluster_, ClusterClient::open(directory));
     return client;
+  }
+  if (is_directory_explicit) {
+    RETURN_IF_ERROR(add_context(
+        check_controller_urls(directory, client.urls_),
+        fmt::format("--dir {} and BATON_URL may name different clusters; omit one of them", directory.string())));
   }
   client.token_ = http::encode_percent(get_variable("BATON_TOKEN"));
   if (client.token_.empty()) return absl::InvalidArgumentError("BATON_URL is set, but BATON_TOKEN is not");
@@ -90,7 +113,7 @@ StatusOr<Json> ApiClient::run_operation(const std::string& method, const std::st
       return make_error(StatusCode::kUnavailable, "operation {} may continue: {}", id, result.status());
     operation = *result;
   }
-  if (operation["state"] == "failed") return absl::UnknownError(operation["error"].value("message", ""));
+  if (operation["state"] == "failed") return parse_error(operation["error"]);
   return operation;
 }
 

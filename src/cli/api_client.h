@@ -10,7 +10,8 @@ namespace baton::cli {
 /// secret.
 class ApiClient {
  public:
-  static StatusOr<ApiClient> open(const std::filesystem::path& directory);
+  /// An explicit `directory` must be that of the cluster in $BATON_URL.
+  static StatusOr<ApiClient> open(const std::filesystem::path& directory, bool is_directory_explicit);
 
   /// Null over HTTP.
   [[nodiscard]] ClusterClient* get_cluster() const { return cluster_.get(); }

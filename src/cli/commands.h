@@ -18,6 +18,7 @@ class CommandLine {
  public:
   /// The value of --dir, valid while an action runs.
   std::string directory;
+  bool is_directory_explicit = false;
   std::function<Status()> selected_action;
 
   CLI::App* add_command(CLI::App& parent, const std::string& name, const std::string& description,
@@ -40,7 +41,7 @@ class CommandLine {
   CLI::App* add_api_command(CLI::App& parent, const std::string& name, const std::string& description,
                             std::function<Status(ApiClient&)> action) {
     return add_command(parent, name, description, [this, action = std::move(action)]() -> Status {
-      ASSIGN_OR_RETURN(ApiClient api, ApiClient::open(directory));
+      ASSIGN_OR_RETURN(ApiClient api, ApiClient::open(directory, is_directory_explicit));
       return action(api);
     });
   }

@@ -3,6 +3,7 @@
 #include <csignal>
 #include <cstdio>
 
+#include "cli/argument_checks.h"
 #include "cli/command_audit.h"
 #include "cli/commands.h"
 #include "common/version.h"
@@ -15,11 +16,12 @@ int run_command(int argument_count, char** arguments) {
   using namespace baton::cli;
   CLI::App app("PostgreSQL as a highly available multi-tenant service", "baton");
   CommandLine command_line;
+  const char* variable = getenv("BATON_DIR");
+  command_line.directory = variable != nullptr && *variable != '\0' ? variable : ".baton";
   app.require_subcommand(1)->fallthrough()->set_version_flag(
       "--version", fmt::format("baton {}", baton::get_program_version()));
-  app.add_option("--dir", command_line.directory, "The cluster's directory")
-      ->envname("BATON_DIR")
-      ->default_val(".baton");
+  app.add_option("--dir", command_line.directory, "The cluster's directory (default: $BATON_DIR, else .baton)")
+      ->each([&](const std::string&) { command_line.is_directory_explicit = true; });
   add_cluster_commands(app, command_line);
   add_status_command(app, command_line);
   CLI::App& tenant = add_group(app, "tenant", "Manage tenants");
@@ -39,8 +41,10 @@ int run_command(int argument_count, char** arguments) {
   add_rotation_commands(app, command_line);
   add_serve_command(app, command_line);
   add_configure_command(app, command_line);
+  add_value_checks(app);
   try {
     app.parse(argument_count, arguments);
+    refuse_empty_assignments(app, std::span(arguments, argument_count));
   } catch (const CLI::ParseError& error) {
     // CLI11 reports a missing subcommand before it reports the word that stood in its place.
     const std::vector<std::string> unknown_words = app.remaining(/*recurse=*/true);

@@ -59,6 +59,8 @@ StatusOr<std::string> run_local_query(const proto::TenantRecord& tenant, const s
 
 StatusOr<int64_t> parse_time_us(ClusterClient& cluster, const proto::TenantRecord& tenant,
                                 const std::string& text) {
+  // libpq would pass these on, and they could replace the tenant's time zone or date style.
+  for (const char* variable : {"PGTZ", "PGDATESTYLE", "PGOPTIONS", "PGSERVICE"}) unsetenv(variable);
   // Only the tenant knows a time zone that ALTER DATABASE has set.
   const std::string query = make_time_query(text);
   const StatusOr<std::string> url = make_tenant_url(cluster, tenant, {.is_admin = true});

@@ -112,7 +112,9 @@ void add_rotation_commands(CLI::App& app, CommandLine& command_line) {
   CLI::App* step = certificate->add_option_group("step")->require_option(1);
   step->add_option("--proxy-host", *hosts, "Write proxy.next.crt for these names or addresses")
       ->delimiter(',');
-  step->add_flag("--activate")->description("Make proxy.next.crt the certificate of the proxies");
+  step->add_flag("--activate")
+      ->description("Make proxy.next.crt the certificate of the proxies")
+      ->disable_flag_override();
 }
 
 }  // namespace baton::cli

@@ -4,6 +4,7 @@
 #include <google/protobuf/util/json_util.h>
 
 #include "catalog/timeline_records.h"
+#include "cli/argument_checks.h"
 #include "cli/commands.h"
 #include "cli/point_in_time.h"
 #include "cli/tenant_access.h"
@@ -30,6 +31,7 @@ struct Arguments {
   /// Whether a tenant that is already created, or already deleted, counts as success.
   bool is_repeatable = false;
   bool is_undeletion = false;
+  bool undoes_restore = false;
   bool lists_deleted = false;
   bool purges_history = false;
   bool skips_start = false;
@@ -74,10 +76,13 @@ void add_tenant_options(CLI::App* command, proto::TenantOptions& options) {
       ->add_option_function<std::string>(
           "--project", [&options](const std::string& name) { options.set_project(name); },
           "The project whose tokens reach the tenant")
-      ->type_name("NAME");
-  command->add_flag_function(
-      "--protect,!--no-protect", [&options](int64_t count) { options.set_is_protected(count > 0); },
-      "Refuse a deletion, a restore and a shorter retention");
+      ->type_name(command->get_name() == "set" ? kOptionalNameType : "NAME");
+  command
+      ->add_flag_function(
+          "--protect,!--no-protect", [&options](int64_t count) { options.set_is_protected(count > 0); },
+          "Refuse a deletion, a restore and a shorter retention")
+      ->multi_option_policy(CLI::MultiOptionPolicy::Throw)
+      ->check(CLI::TypeValidator<bool>(""));
   command
       ->add_option_function<std::string>(
           "--expires",
@@ -110,6 +115,8 @@ void add_tenant_options(CLI::App* command, proto::TenantOptions& options) {
           "--memory",
           [&options](const std::string& text) {
             const size_t dots_index = text.find("..");
+            if (dots_index != text.rfind(".."))
+              throw CLI::ValidationError("--memory", fmt::format("{:?} is not SIZE or MIN..MAX", text));
             const bool is_range = dots_index != std::string::npos;
             options.set_memory_limit_bytes(
                 get_or_throw("--memory", parse_size(text.substr(is_range ? dots_index + 2 : 0))));
@@ -219,11 +226,13 @@ Status start_tenant(ApiClient& api, const std::string& name) {
   return wait_until_serving(*cluster, *tenant);
 }
 
-Status print_changed_tenant(ApiClient& api, const std::string& name, const Arguments& arguments) {
-  if (!arguments.is_json) return OkStatus();
-  ASSIGN_OR_RETURN(const Json tenant, api.send_request("GET", make_tenant_path(name)));
-  print_json(tenant);
-  return OkStatus();
+/// The change has taken effect, so the command succeeds also if its token cannot read the tenant.
+void print_changed_tenant(ApiClient& api, const std::string& name, const Arguments& arguments) {
+  if (!arguments.is_json) return;
+  const StatusOr<Json> tenant = api.send_request("GET", make_tenant_path(name));
+  if (!tenant.ok())
+    fmt::print(stderr, "baton: the command has succeeded, but cannot print the tenant: {}\n", tenant.status());
+  print_json(tenant.value_or(Json{{"name", name}}));
 }
 
 Status create_tenant(ApiClient& api, const Arguments& arguments) {
@@ -246,12 +255,14 @@ Status create_tenant(ApiClient& api, const Arguments& arguments) {
         api.run_operation("POST", make_tenant_path(arguments.source_name, "/branches"), request).status();
   }
   if (!arguments.is_repeatable || !absl::IsAlreadyExists(status)) RETURN_IF_ERROR(status);
-  if (!arguments.skips_start) RETURN_IF_ERROR(start_tenant(api, name));
-  return print_changed_tenant(api, name, arguments);
+  if (!arguments.skips_start) 
+    RETURN_IF_ERROR(add_context(start_tenant(api, name), fmt::format("after the creation of tenant {}", name)));
+  print_changed_tenant(api, name, arguments);
+  return OkStatus();
 }
 
 Status restore_tenant(ApiClient& api, const Arguments& arguments) {
-  Json request = {{"undo", !arguments.branch_point}};
+  Json request = {{"undo", arguments.undoes_restore}};
   if (arguments.branch_point) {
     ASSIGN_OR_RETURN(request["at"], resolve_point(api, arguments.name, arguments));
   }
@@ -259,7 +270,7 @@ Status restore_tenant(ApiClient& api, const Arguments& arguments) {
                    api.run_operation("POST", make_tenant_path(arguments.name, "/restore"), request));
   if (const auto node_ids = result.value("unconfirmed_nodes", std::vector<std::string>()); !node_ids.empty())
     fmt::print(stderr, "baton: these nodes have not confirmed the restore: {}\n", fmt::join(node_ids, ", "));
-  RETURN_IF_ERROR(start_tenant(api, arguments.name));
+  RETURN_IF_ERROR(add_context(start_tenant(api, arguments.name), "the restore is stored"));
   const std::string start_lsn = result.value("start_lsn", "");
   arguments.is_json ? print_json({{"name", arguments.name}, {"start_lsn", start_lsn}})
                     : fmt::print("{}: restored to {}\n", arguments.name, start_lsn);
@@ -285,7 +296,8 @@ Status update_tenant(ApiClient& api, const Arguments& arguments) {
       !status.ok())
     fmt::print(stderr, "baton: if the tenant is suspended, connect to it to start its subscriptions: {}\n",
                status);
-  return print_changed_tenant(api, arguments.name, arguments);
+  print_changed_tenant(api, arguments.name, arguments);
+  return OkStatus();
 }
 
 Status list_tenants(ApiClient& api, const Arguments& arguments) {
@@ -429,7 +441,8 @@ void add_tenant_commands(CLI::App& tenant, CommandLine& command_line) {
            arguments->options.mutable_reset_settings()->Assign(names.begin(), names.end());
          },
          "Restore a parameter's default")
-      ->type_name("PARAMETER")
+      ->type_name("PARAMETER,...")
+      ->delimiter(',')
       ->allow_extra_args(false);
   set->add_flag("--rotate-passwords", arguments->rotates_passwords,
                 "Generate new passwords, which changes the URLs");
@@ -455,7 +468,7 @@ void add_tenant_commands(CLI::App& tenant, CommandLine& command_line) {
           ->add_option_group("Point")
           ->require_option(1);
   restore_point->add_option("--at", arguments->branch_point, "The point to return to")->type_name("TIME|LSN");
-  restore_point->add_flag("--undo")->description("Return to the state before the latest restore");
+  restore_point->add_flag("--undo", arguments->undoes_restore, "Return to the state before the latest restore");
   add_name(add_command("flush", "Wait until all commits are in object storage", flush_tenant));
   add_name(add_command("split", "Double the number of page server shards, online", split_tenant))
       ->add_option("--shards", arguments->shard_count, "Double until the tenant has this many")

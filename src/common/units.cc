@@ -1,6 +1,7 @@
 #include "common/units.h"
 
 #include <absl/strings/ascii.h>
+#include <absl/strings/match.h>
 #include <absl/strings/numbers.h>
 
 #include <algorithm>
@@ -22,7 +23,9 @@ std::optional<int64_t> parse_quantity(std::string_view text, UnitTable units) {
   const absl::string_view unit = absl::StripAsciiWhitespace(absl::string_view(lowercase).substr(unit_index));
   if (number == 0 && unit.empty()) return 0;
   for (const auto& [name, factor] : units) {
-    if (name == unit && number * factor < 0x1p62) return static_cast<int64_t>(number * factor);
+    // A positive value must not become 0, which often means "unlimited".
+    const double value = number * factor;
+    if (name == unit && value < 0x1p62 && (value >= 1 || number == 0)) return static_cast<int64_t>(value);
   }
   return std::nullopt;
 }
@@ -49,6 +52,10 @@ StatusOr<uint64_t> parse_size(std::string_view text) {
 }
 
 StatusOr<Duration> parse_duration(std::string_view text) {
+  if (absl::EndsWith(absl::StripAsciiWhitespace({text.data(), text.size()}), "M")) {
+    return make_error(StatusCode::kInvalidArgument,
+                      "the unit of {:?} may mean months or minutes; use d for days or min for minutes", text);
+  }
   const auto nanoseconds = parse_quantity(text, {{"us", 1e3},
                                                  {"ms", 1e6},
                                                  {"s", 1e9},

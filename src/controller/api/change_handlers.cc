@@ -4,6 +4,7 @@
 #include "controller/operation/executor.h"
 #include "controller/operation/requests.h"
 #include "controller/tenant/tenant_flush.h"
+#include "controller/tenant/tenant_options.h"
 #include "tenant_client/absolute_time.h"
 #include "tenant_client/tenant_swap.h"
 
@@ -35,6 +36,7 @@ Json describe_operation(const Operation& operation) {
 }
 
 Task<StatusOr<Json>> start_operation(Call* call, std::string name, Operation operation) {
+  CO_RETURN_IF_ERROR(check_requested_settings(call->options));
   operation.set_id(call->operation_id);
   operation.set_request_hash(call->request_hash);
   operation.set_tenant_name(name);

@@ -1,3 +1,4 @@
+#include <absl/strings/ascii.h>
 #include <absl/strings/str_split.h>
 #include <google/protobuf/util/json_util.h>
 
@@ -29,7 +30,8 @@ StatusOr<const Route*> find_route(const proto::ApiRequest& request, std::string&
     if (route.method == request.method()) return &route;
     methods.push_back(route.method);
   }
-  if (methods.empty()) return absl::NotFoundError("no route has this path; /v1/openapi.json lists them");
+  if (methods.empty())
+    return make_error(StatusCode::kNotFound, "no route has the path {:?}; /v1/openapi.json lists them", request.path());
   return make_error(StatusCode::kUnimplemented, "this path accepts only {}", fmt::join(methods, ", "));
 }
 
@@ -44,6 +46,8 @@ StatusOr<nlohmann::json> parse_members(const proto::ApiRequest& request) {
                       kMaxJsonDepth);
   ASSIGN_OR_RETURN(const http::Fields parameters, http::decode_query(request.query()));
   for (const auto& [name, value] : parameters) {
+    if (members.contains(name) && name != "wait")
+      return make_error(StatusCode::kInvalidArgument, "{:?} is both in the query and in the body", name);
     const auto* field = proto::ApiArguments::descriptor()->FindFieldByName(name);
     const bool is_boolean = field != nullptr &&
                             field->type() == google::protobuf::FieldDescriptor::TYPE_BOOL &&
@@ -62,6 +66,25 @@ Status merge_member(const std::string& name, const nlohmann::json& value,
     return make_error(StatusCode::kInvalidArgument, "{:?} does not have the type that /v1/openapi.json lists",
                       name);
   message.MergeFrom(*parsed);
+  return OkStatus();
+}
+
+void remove_repeated_resets(proto::TenantOptions& options) {
+  std::set<std::string> names;
+  for (const std::string& name : options.reset_settings()) names.insert(absl::AsciiStrToLower(name));
+  options.mutable_reset_settings()->Assign(names.begin(), names.end());
+}
+
+Status resolve_expiry(Call& call) {
+  const int64_t now_us = get_unix_time_us();
+  // Such a value has another unit. A repeated request can have a time that has just passed.
+  if (const int64_t time_us = call.options.expires_at_us(); time_us != 0 && time_us < now_us - 24h / 1us)
+    return make_error(StatusCode::kInvalidArgument, "expires_at_us={} is over a day in the past", time_us);
+  if (!call.arguments.has_expires_in_seconds()) return OkStatus();
+  if (call.options.has_expires_at_us())
+    return absl::InvalidArgumentError("expires_at_us and expires_in_seconds exclude each other");
+  const int64_t seconds = call.arguments.expires_in_seconds();
+  call.options.set_expires_at_us(seconds == 0 ? 0 : now_us + seconds * 1'000'000);
   return OkStatus();
 }
 
@@ -89,9 +112,8 @@ Status parse_request(const proto::ApiRequest& request, const Route*& route, Call
   if (arguments.wait() > kMaxWaitSeconds)
     return make_error(StatusCode::kInvalidArgument, "wait={} exceeds {} seconds", arguments.wait(),
                       kMaxWaitSeconds);
-  if (const int64_t seconds = arguments.expires_in_seconds(); arguments.has_expires_in_seconds())
-    call.options.set_expires_at_us(seconds == 0 ? 0 : get_unix_time_us() + seconds * 1'000'000);
-  return OkStatus();
+  remove_repeated_resets(call.options);
+  return resolve_expiry(call);
 }
 
 }  // namespace baton::controller::api

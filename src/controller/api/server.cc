@@ -55,9 +55,11 @@ class Server {
       // A change has taken effect, whereas a password can still be withheld.
       if (route->method == "GET") status.Update(audit_status);
     }
-    co_return status.ok()
-        ? make_response(call.http_status, *result)
-        : make_response(classify_error(status).http_status, {{"error", describe_error(status)}});
+    if (status.ok()) co_return make_response(call.http_status, *result);
+    Json error = describe_error(status);
+    // A client that repeats a deletion takes not_found for success.
+    if (route == nullptr && absl::IsNotFound(status)) error["code"] = "unknown_route";
+    co_return make_response(classify_error(status).http_status, {{"error", error}});
   }
 
   http::Response handle_exchange(const http::Exchange& exchange, std::string body) {

@@ -1,5 +1,7 @@
 #include "controller/tenant/branch_point.h"
 
+#include <absl/time/time.h>
+
 #include <ranges>
 
 #include "consensus/swap_policy.h"
@@ -19,6 +21,8 @@ using proto::TenantRecord;
 constexpr Duration kCommitTimeout = 10s;
 constexpr Duration kOptionalCommitTimeout = 3s;
 constexpr Duration kLogCheckTimeout = 20s;
+/// How far the clock of a client or a compute may be ahead of this controller's.
+constexpr Duration kMaxClockDifference = 5s;
 constexpr Lsn kUnknownEndLsn(UINT64_MAX);
 
 /// The tenant's own record and the retained records of its former timelines.
@@ -75,6 +79,20 @@ Status make_gap_error(const TenantRecord& tenant, uint64_t timeline) {
       "the point is before the retained history of tenant {:?}: its former timeline {} has expired "
       "or was replaced by a recovery",
       tenant.name(), TimelineId(timeline));
+}
+
+/// The state at `time_us` is unknown while transactions can still end before it.
+Task<Status> wait_until_past(int64_t time_us) {
+  const int64_t now_us = get_unix_time_us();
+  if (time_us > now_us + kMaxClockDifference / 1us) {
+    const auto format_time = [](int64_t unix_time_us) {
+      return absl::FormatTime(absl::RFC3339_sec, absl::FromUnixMicros(unix_time_us), absl::UTCTimeZone());
+    };
+    co_return make_error(StatusCode::kInvalidArgument, "the point {} is in the future: the time is {}",
+                         format_time(time_us), format_time(now_us));
+  }
+  if (time_us > now_us) co_await sleep_for(std::chrono::microseconds(time_us - now_us));
+  co_return OkStatus();
 }
 
 /// The page server explains why the oldest timeline does not have an earlier time.
@@ -188,6 +206,7 @@ bool depends_on_log_end(const TenantRecord& tenant, const proto::CreateTenantReq
 
 Task<StatusOr<proto::CreateTimelineRequest>> select_branch_point(Cluster* cluster, TenantRecord tenant,
                                                                  proto::CreateTenantRequest request) {
+  if (request.has_source_time_us()) CO_RETURN_IF_ERROR(co_await wait_until_past(request.source_time_us()));
   CO_ASSIGN_OR_RETURN(Source source, co_await select_source(cluster, tenant, request));
   if (depends_on_log_end(tenant, request, source)) {
     const Status status = co_await check_source_log(cluster, tenant);

@@ -31,12 +31,11 @@ Status check_range(std::string_view name, uint64_t value, uint64_t minimum, uint
 }
 
 Status apply_settings(const proto::TenantOptions& options, proto::TenantRecord& tenant) {
+  RETURN_IF_ERROR(check_requested_settings(options));
   for (const std::string& name : options.reset_settings())
     tenant.mutable_settings()->erase(absl::AsciiStrToLower(name));
-  for (const auto& [name, value] : options.settings()) {
-    RETURN_IF_ERROR(catalog::check_parameter(name, value));
+  for (const auto& [name, value] : options.settings())
     (*tenant.mutable_settings())[absl::AsciiStrToLower(name)] = value;
-  }
   RETURN_IF_ERROR(check_range("extension_count", options.extensions().size(), 0, kMaxSettingCount));
   for (const std::string& name : options.extensions())
     RETURN_IF_ERROR(catalog::enable_extension(name, tenant));
@@ -71,6 +70,21 @@ Status check_settings_locally(Cluster& cluster, const proto::TenantRecord& tenan
 
 }  // namespace
 
+Status check_requested_settings(const proto::TenantOptions& options) {
+  RETURN_IF_ERROR(check_range("reset_count", options.reset_settings().size(), 0, kMaxSettingCount));
+  std::set<std::string> names;
+  for (const std::string& name : options.reset_settings()) {
+    RETURN_IF_ERROR(catalog::check_parameter_name(name));
+    names.insert(absl::AsciiStrToLower(name));
+  }
+  for (const auto& [name, value] : options.settings()) {
+    RETURN_IF_ERROR(catalog::check_parameter(name, value));
+    if (!names.insert(absl::AsciiStrToLower(name)).second)
+      return make_error(StatusCode::kInvalidArgument, "the request changes parameter {:?} twice", name);
+  }
+  return OkStatus();
+}
+
 Status apply_options(const proto::TenantOptions& options, const Inventory& inventory,
                      proto::TenantRecord& tenant) {
   if (options.has_log_quota_bytes()) {
@@ -79,9 +93,9 @@ Status apply_options(const proto::TenantOptions& options, const Inventory& inven
     tenant.set_log_quota_bytes(options.log_quota_bytes());
   }
   if (options.has_retention_seconds()) {
-    RETURN_IF_ERROR(check_range("retention_seconds", options.retention_seconds(), 0, kMaxSeconds));
-    // In the record, 0 would select the default.
-    tenant.set_retention_seconds(std::max<uint64_t>(options.retention_seconds(), 1));
+    // For other options, 0 means that there is no limit.
+    RETURN_IF_ERROR(check_range("retention_seconds", options.retention_seconds(), 1, kMaxSeconds));
+    tenant.set_retention_seconds(options.retention_seconds());
   }
   if (options.has_suspend_after_seconds()) {
     RETURN_IF_ERROR(check_range("suspend_after_seconds", options.suspend_after_seconds(), 0, kMaxSeconds));

@@ -5,6 +5,9 @@
 
 namespace baton::controller {
 
+/// The checks of `settings` and `reset_settings` that need no tenant.
+Status check_requested_settings(const proto::TenantOptions& options);
+
 /// Copies the set fields of `options` into `tenant` and places its replicas. Checks ranges and refused
 /// parameters, but not whether PostgreSQL accepts the settings.
 Status apply_options(const proto::TenantOptions& options, const Inventory& inventory,
