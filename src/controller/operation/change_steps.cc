@@ -40,6 +40,8 @@ StatusOr<Transition> commit_update(const StepContext& context) {
   TenantRecord& tenant = *transition.tenant;
   RETURN_IF_ERROR(apply_options(request.options(), *context.observations.inventory, tenant));
   RETURN_IF_ERROR(guard_retention(context, tenant));
+  if (request.options().has_expires_at_us())
+    tenant.set_is_expiry_unprivileged(tenant.expires_at_us() != 0 && !context.operation.actor().is_admin());
   if (!have_equal_settings(tenant, *context.tenant))
     *tenant.mutable_previous_settings() = context.tenant->settings();
   if (request.rotate_passwords()) {

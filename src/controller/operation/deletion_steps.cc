@@ -52,7 +52,7 @@ Action delete_active_tenant(const StepContext& context) {
   } else if (record.retention_seconds() != 0) {
     if (auto action = context.require_effects({Effect::kPlan, Effect::kSaveUnloggedRelations}))
       return *action;
-    record.mutable_history_end()->set_time_us(context.observations.time_us);
+    record = end_history(context);
     if (operation.deletion().purges_history()) schedule_purge(context, record);
   }
   record.set_state(TenantRecord::DELETING);

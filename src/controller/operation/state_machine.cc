@@ -233,6 +233,15 @@ bool is_visible(const proto::Actor& actor, const TenantRecord& tenant) {
   return actor.project().empty() || actor.project() == tenant.project();
 }
 
+TenantRecord end_history(const StepContext& context) {
+  TenantRecord record = *context.tenant;
+  record.mutable_history_end()->set_time_us(context.observations.time_us);
+  const Operation& operation = context.operation;
+  if (operation.is_internal() ? record.is_expiry_unprivileged() : !operation.actor().is_admin())
+    record.set_min_retention_seconds(kDestructionDelay / 1s);
+  return record;
+}
+
 Status make_protection_error(const TenantRecord& tenant) {
   return make_error(StatusCode::kFailedPrecondition,
                     "tenant {0:?} is protected; `baton tenant set {0} --no-protect` lifts that",

@@ -13,7 +13,8 @@
 /// invariants.
 namespace baton::controller {
 
-/// How long a purge or a shorter retention waits if its actor is no administrator.
+/// How long history outlasts a purge, a deletion, a restore or a shorter retention by an actor that is no
+/// administrator.
 inline constexpr std::chrono::microseconds kDestructionDelay = 72h;
 
 /// Work outside etcd. Each can be repeated, and none before the commit step changes an existing timeline's

@@ -33,6 +33,8 @@ bool is_visible(const proto::Actor& actor, const proto::TenantRecord& tenant);
 /// Returns whether the deletion `operation` applies to the record that has its name.
 bool selects_active_tenant(const proto::Operation& operation,
                            const std::optional<proto::TenantRecord>& tenant);
+/// Returns the record with which the operation ends the history of its tenant.
+proto::TenantRecord end_history(const StepContext& context);
 Status make_protection_error(const proto::TenantRecord& tenant);
 
 }  // namespace baton::controller

@@ -46,8 +46,7 @@ void adopt_successor(TenantRecord& tenant, const Observations& observations) {
 Transition commit_replacement(const StepContext& context) {
   const Observations& observations = context.observations;
   Transition transition = context.begin_commit();
-  TenantRecord replaced = *context.tenant;
-  if (context.operation.has_restore()) replaced.mutable_history_end()->set_time_us(observations.time_us);
+  const TenantRecord replaced = context.operation.has_restore() ? end_history(context) : *context.tenant;
   transition.deletions.push_back(make_deletion(replaced));
   adopt_successor(*transition.tenant, observations);
   transition.tenant->set_restored_lsn(observations.plan.start_lsn());
@@ -74,6 +73,8 @@ Action advance_creation(const StepContext& context) {
   transition.tenant = context.observations.plan;
   transition.tenant->set_state(TenantRecord::ACTIVE);
   const proto::CreateTenantRequest& request = context.operation.creation();
+  transition.tenant->set_is_expiry_unprivileged(request.options().expires_at_us() != 0 &&
+                                                !context.operation.actor().is_admin());
   if (request.is_undeletion() && (request.has_source_lsn() || request.has_source_time_us()))
     transition.tenant->set_restored_lsn(transition.tenant->start_lsn());
   return transition;

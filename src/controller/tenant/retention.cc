@@ -14,6 +14,15 @@ uint64_t get_retention_seconds(const TenantRecord& record, int64_t time_us) {
   return record.purge_at_us() != 0 && record.purge_at_us() <= time_us ? 0 : record.retention_seconds();
 }
 
+/// `retention_seconds` is the current one of the tenant, or 0 once that is purged.
+bool is_history_retained(const TenantRecord& record, uint64_t retention_seconds, bool is_last, int64_t time_us) {
+  const std::chrono::microseconds age(std::max<int64_t>(time_us - record.history_end().time_us(), 0));
+  const bool is_held =
+      is_last && record.state() == TenantRecord::DELETING && time_us < record.retained_until_us();
+  return record.has_history_end() && retention_seconds != 0 &&
+         (is_held || std::cmp_less(age / 1s, std::max(retention_seconds, record.min_retention_seconds())));
+}
+
 /// Returns whether `later` is another tenant that has had the name of the deleted `earlier` since.
 bool has_reused_name(const TenantRecord& later, const TenantRecord& earlier) {
   if (later.name() != earlier.name() || get_tenant_id(later) == get_tenant_id(earlier)) return false;
@@ -73,8 +82,10 @@ std::vector<DeletionState> assess_retention(std::vector<Deletion> deletions,
   // By former timeline. A later record of a tenant replaces the entries of an earlier one.
   std::map<uint64_t, uint64_t> retentions_seconds;
   const auto apply_retention = [&](const TenantRecord& record) {
-    for (const uint64_t timeline : record.former_timelines())
-      retentions_seconds[timeline] = get_retention_seconds(record, time_us);
+    uint64_t seconds = get_retention_seconds(record, time_us);
+    // A former timeline that outlasted its deleted tenant would pass for that tenant's last one.
+    if (record.has_history_end() && !is_history_retained(record, seconds, /*is_last=*/true, time_us)) seconds = 0;
+    for (const uint64_t timeline : record.former_timelines()) retentions_seconds[timeline] = seconds;
   };
   for (const Deletion& deletion : deletions) {
     if (is_deleted_tenant(deletion.tenant())) apply_retention(deletion.tenant());
@@ -87,11 +98,7 @@ std::vector<DeletionState> assess_retention(std::vector<Deletion> deletions,
     const TenantRecord& record = deletion.tenant();
     const auto [retention, is_last] =
         retentions_seconds.try_emplace(record.timeline(), get_retention_seconds(record, time_us));
-    const std::chrono::microseconds age(std::max<int64_t>(time_us - record.history_end().time_us(), 0));
-    const bool is_held =
-        is_last && record.state() == TenantRecord::DELETING && time_us < record.retained_until_us();
-    const bool is_retained =
-        record.has_history_end() && std::cmp_less(is_held ? 0 : age / 1s, retention->second);
+    const bool is_retained = is_history_retained(record, retention->second, is_last, time_us);
     states.push_back({std::move(deletion), is_retained});
   }
   return states;

@@ -20,7 +20,8 @@ bool is_expired(const proto::TenantRecord& tenant, int64_t time_us);
 
 struct DeletionState {
   proto::Deletion deletion;
-  /// Whether it has a history_end that is within the current retention of the tenant that the history is of.
+  /// Whether it has a history_end that is within the current retention of the tenant that the history is of,
+  /// or within its own min_retention_seconds.
   bool is_retained = false;
 };
 
