@@ -18,6 +18,9 @@ using proto::AuditEntry;
 constexpr std::string_view kObjectPrefix = "audit.";
 constexpr std::chrono::microseconds kOperationRetention = 24h;
 constexpr size_t kMaxWritesPerTransaction = 100;
+/// Requests for URLs have no budget, so this many entries leave etcd before their interval ends.
+constexpr size_t kEarlyUploadEntryCount = 1000;
+constexpr Duration kCountInterval = 10s;
 constexpr size_t kMaxMessageBytes = 1000;
 /// A year has 52,000 objects, and a filter may select few of their entries. A page ends after this many.
 constexpr size_t kMaxObjectsPerPage = 2000;
@@ -174,10 +177,18 @@ Task<StatusOr<Json>> list_audit_entries(Call* call) {
 }
 
 Task<> archive_audit_log(Cluster* cluster, const LeaderElection* election, Duration interval) {
-  while (true) {
-    co_await sleep_for(interval);
+  for (TimePoint due_time = Clock::now() + interval;;) {
+    co_await sleep_for(std::min(interval, kCountInterval));
     if (!election->is_leader()) continue;
-    Status status = co_await cluster->call_etcd(remove_old_operations);
+    Status status;
+    if (Clock::now() >= due_time) {
+      due_time = Clock::now() + interval;
+      status = co_await cluster->call_etcd(remove_old_operations);
+    } else {
+      const auto count =
+          co_await cluster->call_etcd([](catalog::EtcdClient& etcd) { return etcd.count_keys(kAuditPrefix, 0); });
+      if (count.value_or(0) < kEarlyUploadEntryCount) continue;
+    }
     status.Update(co_await run_blocking(cluster->node.blocking_executor,
                                         [cluster] { return move_entries_to_object_storage(cluster->node); }));
     if (!status.ok()) spdlog::warn("cannot archive the audit log yet: {}", status);

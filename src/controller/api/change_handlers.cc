@@ -41,6 +41,8 @@ Task<StatusOr<Json>> start_operation(Call* call, std::string name, Operation ope
   operation.set_request_hash(call->request_hash);
   operation.set_tenant_name(name);
   *operation.mutable_actor() = call->actor;
+  operation.set_token_revision(call->token_revision);
+  operation.set_token_expires_at_us(call->token.expires_at_us());
   CO_ASSIGN_OR_RETURN(operation, co_await submit_operation(call->cluster, operation));
   call->has_operation = true;
   if (call->arguments.wait() != 0)
@@ -80,12 +82,12 @@ Task<StatusOr<Json>> create_tenant(Call* call) {
 }
 
 Task<StatusOr<Json>> create_branch(Call* call) {
-  // A repeated request gets its operation, also if the source was deleted since.
-  if (const Status status = (co_await read_subject_tenant(call)).status(); !status.ok()) {
-    if (!(co_await call->cluster->operations->wait_for_operation(call->operation_id, 0s)).ok())
-      co_return status;
-  }
+  if (!validate_tenant_name(call->subject).ok()) co_return make_missing_tenant_error(call->subject);
+  const Status status = (co_await read_subject_tenant(call)).status();
+  if (!absl::IsNotFound(status)) CO_RETURN_IF_ERROR(status);
+  // A repeated request gets its first answer, also if the source was deleted or created since.
   Operation operation;
+  set_error(status, operation);
   CO_ASSIGN_OR_RETURN(*operation.mutable_creation(), make_creation(*call));
   operation.mutable_creation()->set_name(call->arguments.name());
   operation.mutable_creation()->set_source_name(call->subject);

@@ -50,7 +50,7 @@ Json describe_route(const Route& route) {
         make_content({{"type", "object"}, {"properties", properties}, {"additionalProperties", false}});
   const char* schema_name = std::ranges::count(route.argument_names, "after") > 0 ? "Page" : "Object";
   result["responses"]["200"] = make_response("Success", returns_operation ? "Operation" : schema_name);
-  if (returns_operation && route.method != "GET") {
+  if (route.starts_operation()) {
     add_parameter("Idempotency-Key", "header", {{"type", "string"}});
     result["responses"]["202"] = make_response("The operation is running", "Operation");
   }

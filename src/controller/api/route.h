@@ -14,6 +14,8 @@ using Json = nlohmann::ordered_json;
 struct Call {
   Cluster* cluster = nullptr;
   proto::ApiToken token;
+  /// 0 for the cluster secret.
+  int64_t token_revision = 0;
   proto::Actor actor;
   /// The value of the path's parameter.
   std::string subject;
@@ -31,6 +33,10 @@ struct Call {
 };
 
 struct Route {
+  [[nodiscard]] bool starts_operation() const {
+    return method != "GET" && std::ranges::count(argument_names, "wait") > 0;
+  }
+
   std::string method;
   /// At most one segment is a parameter, in braces.
   std::string path;

@@ -5,6 +5,7 @@
 #include "common/crypto.h"
 #include "controller/api/audit_log.h"
 #include "controller/api/tokens.h"
+#include "controller/api/write_budget.h"
 #include "controller/operation/audit_entry.h"
 #include "controller/operation/requests.h"
 #include "http/server.h"
@@ -15,6 +16,8 @@ namespace {
 
 /// Refused requests must not fill etcd. Beyond this many per actor and minute, the node logs one warning.
 constexpr int kMaxAuditedRefusalCount = 300;
+/// The usual size of an ended operation and its audit entry.
+constexpr size_t kOperationBytes = kKiB;
 
 proto::ApiResponse make_response(int http_status, const Json& document) {
   proto::ApiResponse response;
@@ -45,6 +48,7 @@ class Server {
     Status status = co_await identify_actor(std::move(token_text), &request, &call);
     if (route != nullptr) status.Update(authorize_call(*route, call));
     status.Update(syntax_status);
+    if (status.ok()) status = admit_call(*route, call);
     StatusOr<Json> result;
     if (status.ok()) {
       result = co_await route->handler(&call);
@@ -87,7 +91,7 @@ class Server {
     call->actor.set_name("(no valid token)");
     call->actor.set_address(http::encode_percent(request->client_address(), ":@"));
     if (token_text) {
-      CO_ASSIGN_OR_RETURN(call->token, co_await authenticate_token(cluster_, *token_text));
+      CO_RETURN_IF_ERROR(co_await authenticate_token(call, *token_text));
     } else {
       call->token.set_name(make_cluster_actor().name());
       call->token.add_actions("admin");
@@ -103,6 +107,24 @@ class Server {
     call->request_hash = compute_sha256(fmt::format("{} {} {} {}", request->method(), request->path(),
                                                     http::encode_query(query), request->body()));
     co_return OkStatus();
+  }
+
+  Status admit_call(const Route& route, const Call& call) {
+    // Neither a read nor a flush needs protection against its repetition.
+    if (route.method == "GET" || route.path.ends_with("/flush")) return OkStatus();
+    if (!call.request_hash.empty() && !route.starts_operation()) {
+      return make_error(StatusCode::kInvalidArgument,
+                        "{} {} stores no operation, so it does not accept the header Idempotency-Key",
+                        route.method, route.path);
+    }
+    const bool is_revocation = route.method == "DELETE" && !route.starts_operation();
+    if (call.token_revision == 0 || is_revocation) return OkStatus();
+    // The options are copied into a record and an audit entry. So is the tenant, unless it is only updated.
+    size_t copied_bytes = call.options.ByteSizeLong();
+    if (const catalog::TenantPtr tenant = cluster_->node.catalog->find_tenant(call.subject);
+        tenant && route.starts_operation() && route.method != "PATCH")
+      copied_bytes += tenant->ByteSizeLong();
+    return write_budget_.charge_request(call.actor, kOperationBytes + 2 * copied_bytes, Clock::now());
   }
 
   bool needs_audit_entry(const Route& route, const Call& call, const Status& status) {
@@ -137,6 +159,7 @@ class Server {
   }
 
   Cluster* cluster_;
+  WriteBudget write_budget_;
   std::map<std::string, int> refusal_counts_;
   TimePoint window_end_time_;
 };

@@ -34,20 +34,31 @@ Task<StatusOr<Json>> replace_token(Call* call, std::optional<ApiToken> token) {
   CO_RETURN_IF_ERROR(add_context(validate_tenant_name(call->subject), "a token is named like a tenant"));
   CO_RETURN_IF_ERROR(co_await call->cluster->refresh_catalog());
   Json description;
-  const auto replace_record = [&](std::optional<ApiToken>& stored) {
+  const std::string key = catalog::kTokenPrefix + call->subject;
+  // A token that is revoked meanwhile must not leave a successor.
+  std::optional<catalog::KeyValue> guard;
+  if (call->token_revision != 0)
+    guard = {.key = catalog::kTokenPrefix + call->token.name(), .revision = call->token_revision};
+  const auto replace_record = [&](catalog::EtcdClient& etcd) -> Status {
+    if (guard) {
+      ASSIGN_OR_RETURN(const auto entry, etcd.get(guard->key));
+      if (!entry || entry->revision != guard->revision)
+        return make_error(StatusCode::kUnauthenticated, "token {:?} was revoked", call->token.name());
+    }
+    ASSIGN_OR_RETURN(const auto current, catalog::read_record<ApiToken>(etcd, key));
+    const std::optional<ApiToken>& stored = current.record;
     const bool exists = stored && is_current(*call->cluster, *stored);
     if (token && exists)
       return make_error(StatusCode::kAlreadyExists, "token {:?} already exists", call->subject);
     if (!token && (!exists || !is_in_scope(*call, stored->project())))
       return make_error(StatusCode::kNotFound, "token {:?} does not exist", call->subject);
     description = describe_token(token ? *token : *stored);
-    stored = token;
-    return OkStatus();
+    return token ? etcd.put(key, encode_stored_message(*token), current.revision, guard).status()
+                 : etcd.remove(key, current.revision);
   };
-  CO_RETURN_IF_ERROR(co_await call->cluster->call_etcd([&](catalog::EtcdClient& etcd) {
-    return catalog::modify_record<ApiToken>(etcd, catalog::kTokenPrefix + call->subject, replace_record)
-        .status();
-  }));
+  Status status = co_await call->cluster->call_etcd(replace_record);
+  while (absl::IsAborted(status)) status = co_await call->cluster->call_etcd(replace_record);
+  CO_RETURN_IF_ERROR(status);
   // Once this node's copy has the write, it rejects an etcd without it.
   (co_await call->cluster->refresh_catalog()).IgnoreError();
   proto::FieldChange& change = call->changes.emplace_back();
@@ -59,7 +70,8 @@ Task<StatusOr<Json>> replace_token(Call* call, std::optional<ApiToken> token) {
 
 }  // namespace
 
-Task<StatusOr<ApiToken>> authenticate_token(Cluster* cluster, std::string text) {
+Task<Status> authenticate_token(Call* call, std::string text) {
+  Cluster* cluster = call->cluster;
   const Status refusal = absl::UnauthenticatedError(
       "the request needs `Authorization: Bearer TOKEN` with a token that has not expired or been revoked");
   if (!text.starts_with(kTextPrefix)) co_return refusal;
@@ -79,7 +91,9 @@ Task<StatusOr<ApiToken>> authenticate_token(Cluster* cluster, std::string text) 
       !is_current(*cluster, *token) ||
       (token->expires_at_us() != 0 && token->expires_at_us() <= get_unix_time_us()))
     co_return refusal;
-  co_return *token;
+  call->token = *token;
+  call->token_revision = stored->revision;
+  co_return OkStatus();
 }
 
 Task<StatusOr<Json>> create_token(Call* call) {

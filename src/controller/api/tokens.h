@@ -5,8 +5,8 @@
 namespace baton::controller::api {
 
 /// Reads etcd for every request, so that a revocation takes effect at once. Returns Unauthenticated for a bad
-/// token.
-Task<StatusOr<proto::ApiToken>> authenticate_token(Cluster* cluster, std::string text);
+/// token, and otherwise sets call->token and call->token_revision.
+Task<Status> authenticate_token(Call* call, std::string text);
 
 [[nodiscard]] bool allows_action(const proto::ApiToken& token, const std::string& action);
 

@@ -25,6 +25,14 @@ std::string format_value(const std::string& field, const Json& value) {
       .dump(-1, ' ', false, Json::error_handler_t::replace);
 }
 
+/// PostgreSQL and its libraries quote the values that they reject.
+bool may_quote_secret(const proto::Operation& operation) {
+  const auto& options = operation.has_update() ? operation.update().options() : operation.creation().options();
+  return absl::IsInvalidArgument(get_error(operation)) &&
+         std::ranges::any_of(options.settings(),
+                             [](const auto& setting) { return cluster_status::may_be_secret(setting.first); });
+}
+
 }  // namespace
 
 std::string get_audit_key(const proto::AuditEntry& entry) {
@@ -64,7 +72,7 @@ proto::AuditEntry make_audit_entry(const proto::Operation& operation,
   if (!operation.is_committed() && tenant) set_audited_tenant(*tenant, entry);
   *entry.mutable_changes() = operation.changes();
   entry.set_error_code(operation.error_code());
-  entry.set_error_message(operation.error_message());
+  entry.set_error_message(may_quote_secret(operation) ? "the options or settings are invalid" : operation.error_message());
   return entry;
 }
 

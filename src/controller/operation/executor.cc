@@ -3,6 +3,7 @@
 #include <google/protobuf/util/message_differencer.h>
 
 #include "catalog/records.h"
+#include "catalog/token_key.h"
 #include "controller/operation/audit_entry.h"
 
 namespace baton::controller {
@@ -18,19 +19,35 @@ constexpr Duration kSubmissionTimeout = 60s;
 /// After a longer effect, the placement may have changed, or another executor may have taken over.
 constexpr Duration kMaxRecordAge = 1s;
 
+/// Returns what a client or a repeated request needs of `operation`. Its size does not depend on the request's.
+Operation summarize_operation(Operation operation) {
+  operation.clear_previous_record();
+  operation.clear_changes();
+  if (operation.has_creation()) operation.mutable_creation()->clear_options();
+  if (operation.has_update()) operation.mutable_update()->clear_options();
+  return operation;
+}
+
+std::string get_token_key(const Operation& operation) { return catalog::kTokenPrefix + operation.actor().name(); }
+
 }  // namespace
 
 Task<StatusOr<Operation>> OperationExecutor::submit_operation(Operation operation) {
   if (operation.id() == 0) operation.set_id(environment_.generate_id());
   const Attempt attempt = begin_attempt(operation);
   const int64_t start_time_us = environment_.get_time_us();
+  operation.set_updated_at_us(start_time_us);
   for (int64_t reply_time_us = start_time_us;; co_await environment_.wait_for_notification(kPollInterval)) {
     StatusOr<Operation> stored =
         co_await attempt_submission(operation, get_elapsed_time(start_time_us) >= kPreemptionDelay);
+    if (stored.ok() && stored->is_refused()) co_return get_error(*stored);
     if (stored.ok() && stored->executor_id() == *attempt)
       spawn(co_await asio::this_coro::executor, run_attempt(operation.tenant_name(), attempt));
     if (absl::IsAborted(stored.status())) {
-      if (operation.is_internal() || get_elapsed_time(start_time_us) >= kSubmissionTimeout) co_return stored;
+      if (operation.is_internal() || get_elapsed_time(start_time_us) >= kSubmissionTimeout) {
+        if (operation.request_hash().empty()) co_return stored;
+        if (operation.error_code() == 0) set_error(stored.status(), operation);
+      }
       reply_time_us = environment_.get_time_us();
     } else if (!is_retryable(stored.status()) || get_elapsed_time(reply_time_us) >= kEtcdTimeout) {
       co_return stored;
@@ -58,6 +75,8 @@ Task<StatusOr<Operation>> OperationExecutor::wait_for_operation(uint64_t id, Dur
 }
 
 Task<Status> OperationExecutor::resume_operations(bool includes_others) {
+  resumed_at_us_ = get_resumption_time_us();
+  active_at_us_ = environment_.get_time_us();
   CO_ASSIGN_OR_RETURN(const catalog::KeyRange range,
                       co_await environment_.read_prefix(kRunningOperationPrefix));
   const auto resume_operation = [&](catalog::KeyValue entry) -> Task<Status> {
@@ -99,6 +118,8 @@ Task<StatusOr<OperationExecutor::VersionedRecords>> OperationExecutor::read_reco
   records.operation = operation.value_or(Operation());
   CO_ASSIGN_OR_RETURN(records.tenant,
                       co_await read_record<proto::TenantRecord>(catalog::get_tenant_key(name), &records));
+  if (!records.operation.is_committed()) records.token_status = co_await check_token(records.operation);
+  if (!absl::IsUnauthenticated(records.token_status)) CO_RETURN_IF_ERROR(records.token_status);
   if (!needs_deletions(records)) co_return records;
   CO_ASSIGN_OR_RETURN(const catalog::KeyRange range,
                       co_await environment_.read_prefix(catalog::kDeletionPrefix));
@@ -129,14 +150,40 @@ Task<Status> OperationExecutor::store_transition(const VersionedRecords& records
   for (const proto::Deletion& deletion : transition.deletions)
     add_write(catalog::get_deletion_key(deletion.tenant()), &deletion);
   const bool is_done = operation.step() == Operation::DONE;
-  if (is_done) operation.clear_previous_record();
   add_write(kRunningOperationPrefix + operation.tenant_name(), is_done ? nullptr : &operation);
-  if (!operation.is_internal()) add_write(get_operation_key(operation.id()), &operation);
+  const Operation summary = summarize_operation(operation);
+  if (!operation.is_internal()) add_write(get_operation_key(operation.id()), &summary);
   if (is_done && (!operation.is_internal() || !operation.changes().empty())) {
     const proto::AuditEntry entry = make_audit_entry(operation, records.tenant);
     add_write(get_audit_key(entry), &entry);
   }
-  return environment_.commit_writes(std::move(writes));
+  std::vector<catalog::RevisionCondition> conditions;
+  if (operation.token_revision() != 0 && operation.is_committed() && !records.operation.is_committed())
+    conditions.push_back({get_token_key(operation), operation.token_revision()});
+  return environment_.commit_writes(std::move(writes), std::move(conditions));
+}
+
+Task<Status> OperationExecutor::check_token(Operation operation) {
+  if (operation.token_revision() == 0) co_return OkStatus();
+  CO_ASSIGN_OR_RETURN(const auto entry, co_await environment_.read_key(get_token_key(operation)));
+  const int64_t expires_at_us = operation.token_expires_at_us();
+  if (entry && entry->revision == operation.token_revision() &&
+      (expires_at_us == 0 || expires_at_us > environment_.get_time_us()))
+    co_return OkStatus();
+  co_return make_error(StatusCode::kUnauthenticated, "token {:?} was revoked or has expired during the request",
+                       operation.actor().name());
+}
+
+Task<StatusOr<Operation>> OperationExecutor::refuse_operation(Operation operation, Status cause) {
+  if (operation.request_hash().empty()) co_return cause;
+  operation = summarize_operation(std::move(operation));
+  set_error(cause, operation);
+  operation.set_is_refused(true);
+  operation.set_step(Operation::DONE);
+  const std::vector<catalog::ConditionalWrite> writes = {
+      {.key = get_operation_key(operation.id()), .value = encode_stored_message(operation), .expected_revision = 0}};
+  CO_RETURN_IF_ERROR(co_await environment_.commit_writes(writes, {}));
+  co_return operation;
 }
 
 Task<bool> OperationExecutor::is_abandoned(Operation operation) {
@@ -160,22 +207,25 @@ Task<StatusOr<Operation>> OperationExecutor::attempt_submission(Operation operat
   if (stored && stored->request_hash() != operation.request_hash())
     co_return absl::InvalidArgumentError("the idempotency key belongs to another request");
   if (stored) co_return *stored;
+  CO_RETURN_IF_ERROR(co_await check_token(operation));
   const Operation& running = records.operation;
-  if (running.id() == 0) {
-    CO_RETURN_IF_ERROR(check_request(operation, records.tenant));
+  const bool is_name_free = running.id() == 0;
+  Status refusal = get_error(operation);
+  if (is_name_free || (operation.has_creation() && !running.has_deletion()))
+    refusal.Update(check_request(operation, records.tenant));
+  if (!refusal.ok()) co_return co_await refuse_operation(operation, refusal);
+  if (is_name_free) {
     operation.set_accepted_at_us(environment_.get_time_us());
-    operation.set_updated_at_us(operation.accepted_at_us());
     const Transition transition{operation, records.tenant};
     CO_RETURN_IF_ERROR(co_await store_transition(records, transition));
     co_return operation;
   }
-  if (operation.has_creation() && !running.has_deletion())
-    CO_RETURN_IF_ERROR(check_request(operation, records.tenant));
   if (may_preempt && preempts_operation(operation, records)) {
     CO_RETURN_IF_ERROR(co_await take_over_operation(
         records,
         fmt::format("another request, `tenant {}`, has ended the operation", get_kind_name(operation))));
-  } else if (!operation.is_internal() && co_await is_abandoned(running)) {
+  } else if (!operation.is_internal() && running.takeover_count() == 0 && co_await is_abandoned(running)) {
+    // Further takeovers are the leader's, which may only be unreachable from here.
     CO_RETURN_IF_ERROR(co_await take_over_operation(records, ""));
   }
   co_return make_error(StatusCode::kAborted,
@@ -185,6 +235,8 @@ Task<StatusOr<Operation>> OperationExecutor::attempt_submission(Operation operat
 
 Task<> OperationExecutor::run_attempt(std::string name, Attempt attempt) {
   Observations observations;
+  // etcd would reject the same transaction again.
+  std::string rejection;
   // After kEtcdTimeout without etcd, the attempt ends, so that another controller can take over.
   for (int64_t progress_time_us = environment_.get_time_us();
        get_elapsed_time(progress_time_us) < kEtcdTimeout;) {
@@ -192,9 +244,12 @@ Task<> OperationExecutor::run_attempt(std::string name, Attempt attempt) {
     Status status = records.status();
     while (status.ok() && records->operation.executor_id() == *attempt) {
       observations.time_us = environment_.get_time_us();
+      observations.resumed_at_us = get_resumption_time_us();
+      if (!rejection.empty()) records->operation.set_abort_reason(rejection);
       Action action = get_next_action(*records, observations);
       if (auto* transition = std::get_if<Transition>(&action)) {
         status = co_await store_transition(*records, std::move(*transition));
+        if (absl::IsInvalidArgument(status)) rejection = status.message();
         break;
       }
       const Effect effect = std::get<Effect>(action);
@@ -217,6 +272,10 @@ Task<> OperationExecutor::run_attempt(std::string name, Attempt attempt) {
 
 Duration OperationExecutor::get_elapsed_time(int64_t start_time_us) {
   return std::chrono::microseconds(environment_.get_time_us() - start_time_us);
+}
+
+int64_t OperationExecutor::get_resumption_time_us() {
+  return get_elapsed_time(active_at_us_) > kMaxInterruption ? environment_.get_time_us() : resumed_at_us_;
 }
 
 }  // namespace baton::controller

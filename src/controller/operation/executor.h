@@ -29,7 +29,8 @@ class OperationEnvironment {
   /// As in catalog::EtcdClient.
   virtual Task<StatusOr<std::optional<catalog::KeyValue>>> read_key(std::string key) = 0;
   virtual Task<StatusOr<catalog::KeyRange>> read_prefix(std::string prefix) = 0;
-  virtual Task<Status> commit_writes(std::vector<catalog::ConditionalWrite> writes) = 0;
+  virtual Task<Status> commit_writes(std::vector<catalog::ConditionalWrite> writes,
+                                     std::vector<catalog::RevisionCondition> conditions) = 0;
 
   /// Asks the controller of `operation`. A wrong answer only delays or restarts the operation.
   virtual Task<bool> is_executor_running(proto::Operation operation) = 0;
@@ -44,11 +45,13 @@ class OperationExecutor {
       : environment_(environment), controller_id_(std::move(controller_id)) {}
 
   /// Waits until the tenant has no other operation, stores `operation` and starts it. If one with its id is
-  /// stored already, returns that one.
+  /// stored already, returns that one. An `operation` that has an error is refused with it. The refusal of one
+  /// with a request_hash is stored, and so applies to its repetitions.
   Task<StatusOr<proto::Operation>> submit_operation(proto::Operation operation);
   /// Returns the stored operation once it is DONE, or after `timeout`.
   Task<StatusOr<proto::Operation>> wait_for_operation(uint64_t id, Duration timeout);
   /// Takes over the operations without a running executor: this controller's, or with `includes_others` all.
+  /// The time between two calls counts as an interruption of this controller.
   Task<Status> resume_operations(bool includes_others);
 
   [[nodiscard]] bool is_running(uint64_t executor_id) const { return executor_ids_.contains(executor_id); }
@@ -67,16 +70,23 @@ class OperationExecutor {
   /// The operation's id is 0 if the name has none.
   Task<StatusOr<VersionedRecords>> read_records(std::string name);
   Task<Status> store_transition(const VersionedRecords& records, Transition transition);
+  Task<Status> check_token(proto::Operation operation);
+  Task<StatusOr<proto::Operation>> refuse_operation(proto::Operation operation, Status cause);
   Task<bool> is_abandoned(proto::Operation operation);
   Task<Status> take_over_operation(VersionedRecords records, std::string abort_reason);
   /// Returns Aborted if it should be called again.
   Task<StatusOr<proto::Operation>> attempt_submission(proto::Operation operation, bool may_preempt);
   Task<> run_attempt(std::string name, Attempt attempt);
   Duration get_elapsed_time(int64_t start_time_us);
+  /// See Observations::resumed_at_us.
+  int64_t get_resumption_time_us();
 
   OperationEnvironment& environment_;
   std::string controller_id_;
   std::set<uint64_t> executor_ids_;
+  /// The latest call of resume_operations.
+  int64_t active_at_us_ = 0;
+  int64_t resumed_at_us_ = 0;
 };
 
 }  // namespace baton::controller

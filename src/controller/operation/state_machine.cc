@@ -9,8 +9,7 @@ namespace {
 using proto::Operation;
 using proto::TenantRecord;
 
-/// A later commit could surprise a client that has given up, such as with a restore that discards its writes.
-constexpr std::chrono::microseconds kMaxInterruption = 10min;
+constexpr size_t kMaxErrorMessageBytes = 2000;
 /// Controllers that cannot reach each other would take an operation over forever.
 constexpr uint32_t kMaxTakeoverCount = 8;
 
@@ -88,6 +87,14 @@ bool needs_cleanup(const TenantRecord& tenant, int64_t time_us) {
          is_retention_due(tenant, time_us);
 }
 
+/// Returns Cancelled if `operation`, which continues at `time_us`, may no longer commit.
+Status check_interruption(const Operation& operation, int64_t time_us) {
+  if (operation.is_committed() || time_us - operation.updated_at_us() <= kMaxInterruption.count())
+    return OkStatus();
+  return make_error(StatusCode::kCancelled, "the operation was interrupted over {} minutes after its last step",
+                    kMaxInterruption / 1min);
+}
+
 int get_priority(const Operation& operation) {
   if (operation.has_deletion()) return 3;
   if (operation.has_creation() || operation.has_restore() || operation.has_recovery()) return 2;
@@ -108,14 +115,18 @@ Transition StepContext::begin_commit() const {
   transition.operation.set_is_committed(true);
   transition.operation.set_tenant_id(catalog::get_tenant_id(*tenant).value);
   transition.operation.set_project(tenant->project());
-  *transition.operation.mutable_previous_record() = *tenant;
+  TenantRecord& previous = *transition.operation.mutable_previous_record() = *tenant;
+  // Only an update can return to them, and etcd limits the size of a transaction.
+  if (!operation.has_update()) {
+    previous.clear_settings();
+    previous.clear_previous_settings();
+  }
   return transition;
 }
 
 Transition StepContext::finish_operation(const Status& status) const {
   Transition transition = enter_step(Operation::DONE);
-  transition.operation.set_error_code(status.raw_code());
-  transition.operation.set_error_message(std::string(status.message()));
+  set_error(status, transition.operation);
   if (is_at_step(Operation::RESERVED)) discard_unfinished_timeline(transition);
   return transition;
 }
@@ -138,8 +149,14 @@ Action get_next_action(const Records& records, const Observations& observations)
     if (reserved == nullptr || reserved->timeline() != operation.reserved_timeline())
       return context.enter_step(Operation::ACCEPTED);
   }
-  if (!operation.abort_reason().empty())
-    return context.finish_operation(absl::CancelledError(operation.abort_reason()));
+  if (!operation.abort_reason().empty()) {
+    return context.finish_operation(make_error(StatusCode::kCancelled, "{}{}",
+                                               operation.is_committed() ? "the change is stored, but " : "",
+                                               operation.abort_reason()));
+  }
+  for (const Status& status : {records.token_status, check_interruption(operation, observations.resumed_at_us)}) {
+    if (!status.ok()) return context.finish_operation(status);
+  }
   if (context.is_at_step(Operation::ACCEPTED)) {
     // An older copy of etcd can have an operation that has ended since.
     if (operation.takeover_count() > 0) {
@@ -161,12 +178,9 @@ Operation prepare_takeover(Operation operation, int64_t time_us) {
   operation.set_takeover_count(operation.takeover_count() + 1);
   if (operation.takeover_count() > kMaxTakeoverCount)
     operation.set_abort_reason(fmt::format("the operation was interrupted over {} times", kMaxTakeoverCount));
-  if (!operation.is_committed()) {
-    operation.set_step(Operation::ACCEPTED);
-    if (time_us - operation.updated_at_us() > kMaxInterruption.count())
-      operation.set_abort_reason(fmt::format(
-          "the operation was interrupted over {} minutes after its last step", kMaxInterruption / 1min));
-  }
+  if (!operation.is_committed()) operation.set_step(Operation::ACCEPTED);
+  if (const Status status = check_interruption(operation, time_us); !status.ok())
+    operation.set_abort_reason(std::string(status.message()));
   operation.set_updated_at_us(time_us);
   return operation;
 }
@@ -260,6 +274,11 @@ std::string get_kind_name(const Operation& operation) {
 
 Status get_error(const Operation& operation) {
   return {static_cast<StatusCode>(operation.error_code()), operation.error_message()};
+}
+
+void set_error(const Status& status, Operation& operation) {
+  operation.set_error_code(status.raw_code());
+  operation.set_error_message(std::string(status.message().substr(0, kMaxErrorMessageBytes)));
 }
 
 }  // namespace baton::controller

@@ -17,6 +17,9 @@ namespace baton::controller {
 /// administrator.
 inline constexpr std::chrono::microseconds kDestructionDelay = 72h;
 
+/// A later commit could surprise a client that has given up, such as with a restore that discards its writes.
+inline constexpr std::chrono::microseconds kMaxInterruption = 10min;
+
 /// Work outside etcd. Each can be repeated, and none before the commit step changes an existing timeline's
 /// data.
 enum class Effect : uint8_t {
@@ -44,11 +47,15 @@ struct Records {
   std::optional<proto::TenantRecord> tenant;
   /// Empty unless needs_deletions.
   std::vector<proto::Deletion> deletions;
+  /// Unauthenticated if the token of an uncommitted operation was revoked or has expired.
+  Status token_status;
 };
 
 /// What one attempt has learned. It is never stored, so an attempt after a takeover starts without it.
 struct Observations {
   int64_t time_us = 0;
+  /// When this controller last continued after over kMaxInterruption, during which it was frozen or lacked etcd.
+  int64_t resumed_at_us = 0;
   std::map<Effect, Status> results;
   /// The record of the new timeline. For an update, only its passwords count.
   proto::TenantRecord plan;
@@ -91,5 +98,7 @@ const proto::TenantRecord* find_unfinished_timeline(const proto::TenantRecord& t
 /// Returns the name of the command, such as "branch".
 std::string get_kind_name(const proto::Operation& operation);
 Status get_error(const proto::Operation& operation);
+/// Truncates a long message.
+void set_error(const Status& status, proto::Operation& operation);
 
 }  // namespace baton::controller

@@ -9,6 +9,9 @@ namespace {
 using proto::Operation;
 using proto::TenantRecord;
 
+/// A restore writes the record three times, and etcd accepts 1.5 MiB in a transaction.
+constexpr size_t kMaxRecordBytes = 400 * kKiB;
+
 /// The record names the timeline before it has any data, so that a failure leaks none.
 Action reserve_timeline(const StepContext& context) {
   if (auto action = context.require_effects({Effect::kPlan})) return *action;
@@ -16,6 +19,13 @@ Action reserve_timeline(const StepContext& context) {
   Transition transition = context.enter_step(Operation::RESERVED);
   transition.operation.set_reserved_timeline(plan.timeline());
   (transition.tenant ? *transition.tenant->mutable_pending_successor() : transition.tenant.emplace()) = plan;
+  if (const size_t size_bytes = transition.tenant->ByteSizeLong();
+      size_bytes > kMaxRecordBytes && !context.operation.has_recovery()) {
+    return context.finish_operation(make_error(
+        StatusCode::kFailedPrecondition,
+        "the record of tenant {:?} would have {} bytes of settings and former timelines, above the limit of {}",
+        context.operation.tenant_name(), size_bytes, kMaxRecordBytes));
+  }
   return transition;
 }
 

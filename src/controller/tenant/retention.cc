@@ -49,6 +49,7 @@ Deletion make_deletion(TenantRecord tenant) {
   }
   tenant.clear_abandoned_record();
   tenant.clear_pending_successor();
+  tenant.clear_previous_settings();
   Deletion deletion;
   for (const auto& keeper : consensus::list_keepers(tenant.keepers()))
     deletion.add_pending_keepers(keeper.id());

@@ -13,6 +13,8 @@ namespace {
 
 constexpr uint32_t kMaxReplicaCount = 16;
 constexpr size_t kMaxSettingCount = 256;
+/// Of all names and values. Every node has a copy of them, and an update writes them four times.
+constexpr size_t kMaxSettingsBytes = 64 * kKiB;
 constexpr uint64_t kMaxSeconds = 100ULL * 365 * 24 * 3600;
 constexpr uint64_t kMinMemoryLimitBytes = 512 * kMiB;
 constexpr uint64_t kMinMemoryRangeStartBytes = 32 * kMiB;
@@ -30,8 +32,16 @@ Status check_range(std::string_view name, uint64_t value, uint64_t minimum, uint
                     maximum);
 }
 
+size_t get_settings_bytes(const proto::TenantRecord& tenant) {
+  size_t size_bytes = 0;
+  for (const auto& [name, value] : tenant.settings()) size_bytes += name.size() + value.size();
+  return size_bytes;
+}
+
 Status apply_settings(const proto::TenantOptions& options, proto::TenantRecord& tenant) {
   RETURN_IF_ERROR(check_requested_settings(options));
+  // Releases before 0.2.1 accepted more.
+  const size_t max_bytes = std::max(kMaxSettingsBytes, get_settings_bytes(tenant));
   for (const std::string& name : options.reset_settings())
     tenant.mutable_settings()->erase(absl::AsciiStrToLower(name));
   for (const auto& [name, value] : options.settings())
@@ -42,6 +52,7 @@ Status apply_settings(const proto::TenantOptions& options, proto::TenantRecord& 
   // The default has the same value, and follows the database's new name in a branch.
   if (catalog::list_setting_elements(tenant, catalog::kCronDatabaseParameter) == std::vector{tenant.name()})
     tenant.mutable_settings()->erase(catalog::kCronDatabaseParameter);
+  RETURN_IF_ERROR(check_range("settings_bytes", get_settings_bytes(tenant), 0, max_bytes));
   return check_range("setting_count", tenant.settings().size(), 0, kMaxSettingCount);
 }
 
