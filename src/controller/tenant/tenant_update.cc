@@ -1,5 +1,6 @@
 #include "controller/tenant/tenant_update.h"
 
+#include "catalog/candidates.h"
 #include "consensus/swap_policy.h"
 #include "controller/tenant/tenant_options.h"
 #include "node/tenant_exchange.h"
@@ -12,6 +13,7 @@ using proto::TenantRecord;
 
 constexpr Duration kEffectTimeout = 50s;
 constexpr Duration kRequestTimeout = 3s;
+constexpr Duration kStartTimeout = 15s;
 
 bool changes_settings(const proto::TenantOptions& options) {
   return !options.settings().empty() || !options.reset_settings().empty() || !options.extensions().empty() ||
@@ -34,6 +36,55 @@ Task<bool> is_idle_candidate(Cluster* cluster, TenantRecord tenant, std::string 
   });
 }
 
+/// Returns the agents that may run a primary although they are no candidates, as during a move that waits for a
+/// session. Without `view`, that may be any.
+NodeIds list_former_candidates(const Cluster& cluster, const TenantRecord& tenant,
+                               const StatusOr<consensus::QuorumView>& view) {
+  const proto::Writer* writer = view.ok() ? consensus::find_latest_writer(*view) : nullptr;
+  const bool is_ready = view.ok() && consensus::find_ready_writer(*view) != nullptr;
+  const NodeIds current_ids = list_agents(tenant);
+  NodeIds agent_ids;
+  for (const catalog::NodePtr& agent : cluster.node.catalog->list_nodes(kAgent)) {
+    const std::string& id = agent->node().id();
+    const bool may_be_writer = !view.ok() || (writer != nullptr && writer->agent_id() == id);
+    if (may_be_writer && (is_ready || cluster.is_live(id)) && std::ranges::count(current_ids, id) == 0)
+      agent_ids.push_back(id);
+  }
+  return agent_ids;
+}
+
+Task<Status> check_agents(Cluster* cluster, NodeIds agent_ids, proto::CheckOptionsAppliedRequest request) {
+  Status status;
+  for (const auto& reply : co_await cluster->call_live_nodes<proto::Empty>(agent_ids, request, kRequestTimeout)) {
+    if (absl::IsInvalidArgument(reply.status())) co_return reply.status();
+    status.Update(reply.status());
+  }
+  co_return status;
+}
+
+/// Only a primary can find out whether a prepared transaction blocks the new passwords, so this requests one.
+Task<Status> check_passwords_committed(Cluster* cluster, TenantRecord tenant, consensus::QuorumView view) {
+  uint64_t committed_version = 0;
+  for (const auto& [keeper_id, state] : view.get_states())
+    committed_version = std::max(committed_version, state.writer().credentials_version());
+  if (committed_version >= tenant.credentials_version()) co_return OkStatus();
+  const proto::Writer* writer = consensus::find_latest_writer(view);
+  const proto::Writer::Phase phase = writer == nullptr ? proto::Writer::NONE : writer->phase();
+  // The first primary of a timeline does not serve before it has the passwords.
+  if (committed_version == 0 && (phase == proto::Writer::NONE || phase == proto::Writer::STARTING))
+    co_return OkStatus();
+  proto::StartPrimaryRequest request;
+  request.set_timeline(tenant.timeline());
+  request.set_reason("the passwords were rotated");
+  Status status = absl::UnavailableError("no candidate agent is reachable");
+  for (const std::string& agent_id : catalog::rank_candidates(tenant)) {
+    if (status.ok() || !cluster->is_live(agent_id)) continue;
+    status = (co_await cluster->call_node<proto::Writer>(agent_id, request, kStartTimeout)).status();
+  }
+  co_return make_error(StatusCode::kUnavailable, "no primary has committed the new passwords{}",
+                       status.ok() ? "" : fmt::format(": {}", status));
+}
+
 /// An idle candidate that is down learns the change from the keepers; see node/tenant_exchange.h.
 Task<Status> wait_until_applied(Cluster* cluster, TenantRecord tenant, bool checks_settings,
                                 bool checks_passwords) {
@@ -54,13 +105,26 @@ Task<Status> wait_until_applied(Cluster* cluster, TenantRecord tenant, bool chec
                                                kRequestTimeout))
                    .status();
     }
-    for (const auto& reply :
-         co_await cluster->call_live_nodes<proto::Empty>(agent_ids, request, kRequestTimeout)) {
-      if (absl::IsInvalidArgument(reply.status())) co_return reply.status();
-      status.Update(reply.status());
-    }
-    co_return status;
+    const Status agents_status = co_await check_agents(cluster, agent_ids, request);
+    CO_RETURN_IF_ERROR(absl::IsInvalidArgument(agents_status) || status.ok() ? agents_status : status);
+    // In this order, a primary that moves meanwhile goes to an agent that has the change.
+    const auto view = co_await cluster->read_quorum_view(tenant, kRequestTimeout);
+    CO_RETURN_IF_ERROR(co_await check_agents(cluster, list_former_candidates(*cluster, tenant, view), request));
+    if (!checks_passwords) co_return OkStatus();
+    CO_RETURN_IF_ERROR(view.status());
+    co_return co_await check_passwords_committed(cluster, tenant, *view);
   });
+}
+
+/// PostgreSQL applies this parameter only to new backends, between which an open session would alternate.
+Status check_encoding_unchanged(const TenantRecord& original, const TenantRecord& updated) {
+  const auto get_encoding = [](const TenantRecord& tenant) {
+    return catalog::get_effective_parameters(tenant)["client_encoding"];
+  };
+  if (get_encoding(original) == get_encoding(updated)) return OkStatus();
+  return absl::InvalidArgumentError(
+      "cannot change parameter \"client_encoding\" of an existing tenant, because open sessions would change "
+      "their encoding; use ALTER DATABASE or ALTER ROLE with SET client_encoding");
 }
 
 }  // namespace
@@ -70,6 +134,7 @@ Task<Status> plan_update(Cluster* cluster, const Records* records, Observations*
   TenantRecord& preview = observations->plan = *records->tenant;
   CO_RETURN_IF_ERROR(
       apply_options(options, observations->inventory.emplace(cluster->make_inventory()), preview));
+  CO_RETURN_IF_ERROR(check_encoding_unchanged(*records->tenant, preview));
   generate_passwords(preview);
   if (!changes_settings(options)) co_return OkStatus();
   co_return co_await validate_settings(cluster, preview);
