@@ -43,7 +43,8 @@ Status check_controller_urls(const std::filesystem::path& directory, const std::
   ASSIGN_OR_RETURN(const auto controllers, cluster->list_nodes("controller"));
   for (const std::string& url : urls) {
     const auto has_url = [&](const proto::NodeRecord& record) {
-      return !record.http_address().empty() && make_http_url(record.http_address()) == absl::StripSuffix(url, "/");
+      return !record.http_address().empty() &&
+             make_http_url(record.http_address()) == absl::StripSuffix(url, "/");
     };
     if (std::ranges::none_of(controllers, has_url))
       return make_error(StatusCode::kInvalidArgument, "no controller of that directory has the URL {}", url);
@@ -85,9 +86,10 @@ StatusOr<ApiClient> ApiClient::open(const std::filesystem::path& directory, bool
     return client;
   }
   if (is_directory_explicit) {
-    RETURN_IF_ERROR(add_context(
-        check_controller_urls(directory, client.urls_),
-        fmt::format("--dir {} and BATON_URL may name different clusters; omit one of them", directory.string())));
+    RETURN_IF_ERROR(
+        add_context(check_controller_urls(directory, client.urls_),
+                    fmt::format("--dir {} and BATON_URL may name different clusters; omit one of them",
+                                directory.string())));
   }
   client.token_ = http::encode_percent(get_variable("BATON_TOKEN"));
   if (client.token_.empty()) return absl::InvalidArgumentError("BATON_URL is set, but BATON_TOKEN is not");

@@ -20,7 +20,8 @@ int run_command(int argument_count, char** arguments) {
   command_line.directory = variable != nullptr && *variable != '\0' ? variable : ".baton";
   app.require_subcommand(1)->fallthrough()->set_version_flag(
       "--version", fmt::format("baton {}", baton::get_program_version()));
-  app.add_option("--dir", command_line.directory, "The cluster's directory (default: $BATON_DIR, else .baton)")
+  app.add_option("--dir", command_line.directory,
+                 "The cluster's directory (default: $BATON_DIR, else .baton)")
       ->each([&](const std::string&) { command_line.is_directory_explicit = true; });
   add_cluster_commands(app, command_line);
   add_status_command(app, command_line);

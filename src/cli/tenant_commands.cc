@@ -231,7 +231,8 @@ void print_changed_tenant(ApiClient& api, const std::string& name, const Argumen
   if (!arguments.is_json) return;
   const StatusOr<Json> tenant = api.send_request("GET", make_tenant_path(name));
   if (!tenant.ok())
-    fmt::print(stderr, "baton: the command has succeeded, but cannot print the tenant: {}\n", tenant.status());
+    fmt::print(stderr, "baton: the command has succeeded, but cannot print the tenant: {}\n",
+               tenant.status());
   print_json(tenant.value_or(Json{{"name", name}}));
 }
 
@@ -255,8 +256,9 @@ Status create_tenant(ApiClient& api, const Arguments& arguments) {
         api.run_operation("POST", make_tenant_path(arguments.source_name, "/branches"), request).status();
   }
   if (!arguments.is_repeatable || !absl::IsAlreadyExists(status)) RETURN_IF_ERROR(status);
-  if (!arguments.skips_start) 
-    RETURN_IF_ERROR(add_context(start_tenant(api, name), fmt::format("after the creation of tenant {}", name)));
+  if (!arguments.skips_start)
+    RETURN_IF_ERROR(
+        add_context(start_tenant(api, name), fmt::format("after the creation of tenant {}", name)));
   print_changed_tenant(api, name, arguments);
   return OkStatus();
 }
@@ -468,7 +470,8 @@ void add_tenant_commands(CLI::App& tenant, CommandLine& command_line) {
           ->add_option_group("Point")
           ->require_option(1);
   restore_point->add_option("--at", arguments->branch_point, "The point to return to")->type_name("TIME|LSN");
-  restore_point->add_flag("--undo", arguments->undoes_restore, "Return to the state before the latest restore");
+  restore_point->add_flag("--undo", arguments->undoes_restore,
+                          "Return to the state before the latest restore");
   add_name(add_command("flush", "Wait until all commits are in object storage", flush_tenant));
   add_name(add_command("split", "Double the number of page server shards, online", split_tenant))
       ->add_option("--shards", arguments->shard_count, "Double until the tenant has this many")

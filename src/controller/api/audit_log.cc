@@ -185,8 +185,8 @@ Task<> archive_audit_log(Cluster* cluster, const LeaderElection* election, Durat
       due_time = Clock::now() + interval;
       status = co_await cluster->call_etcd(remove_old_operations);
     } else {
-      const auto count =
-          co_await cluster->call_etcd([](catalog::EtcdClient& etcd) { return etcd.count_keys(kAuditPrefix, 0); });
+      const auto count = co_await cluster->call_etcd(
+          [](catalog::EtcdClient& etcd) { return etcd.count_keys(kAuditPrefix, 0); });
       if (count.value_or(0) < kEarlyUploadEntryCount) continue;
     }
     status.Update(co_await run_blocking(cluster->node.blocking_executor,

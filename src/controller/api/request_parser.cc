@@ -31,7 +31,8 @@ StatusOr<const Route*> find_route(const proto::ApiRequest& request, std::string&
     methods.push_back(route.method);
   }
   if (methods.empty())
-    return make_error(StatusCode::kNotFound, "no route has the path {:?}; /v1/openapi.json lists them", request.path());
+    return make_error(StatusCode::kNotFound, "no route has the path {:?}; /v1/openapi.json lists them",
+                      request.path());
   return make_error(StatusCode::kUnimplemented, "this path accepts only {}", fmt::join(methods, ", "));
 }
 

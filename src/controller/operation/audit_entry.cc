@@ -27,10 +27,12 @@ std::string format_value(const std::string& field, const Json& value) {
 
 /// PostgreSQL and its libraries quote the values that they reject.
 bool may_quote_secret(const proto::Operation& operation) {
-  const auto& options = operation.has_update() ? operation.update().options() : operation.creation().options();
+  const auto& options =
+      operation.has_update() ? operation.update().options() : operation.creation().options();
   return absl::IsInvalidArgument(get_error(operation)) &&
-         std::ranges::any_of(options.settings(),
-                             [](const auto& setting) { return cluster_status::may_be_secret(setting.first); });
+         std::ranges::any_of(options.settings(), [](const auto& setting) {
+           return cluster_status::may_be_secret(setting.first);
+         });
 }
 
 }  // namespace
@@ -72,7 +74,8 @@ proto::AuditEntry make_audit_entry(const proto::Operation& operation,
   if (!operation.is_committed() && tenant) set_audited_tenant(*tenant, entry);
   *entry.mutable_changes() = operation.changes();
   entry.set_error_code(operation.error_code());
-  entry.set_error_message(may_quote_secret(operation) ? "the options or settings are invalid" : operation.error_message());
+  entry.set_error_message(may_quote_secret(operation) ? "the options or settings are invalid"
+                                                      : operation.error_message());
   return entry;
 }
 

@@ -31,7 +31,8 @@ class ClusterEnvironment : public OperationEnvironment {
     return cluster_->call_etcd([prefix](catalog::EtcdClient& etcd) { return etcd.get_prefix(prefix); });
   }
 
-  Task<Status> commit_writes(std::vector<catalog::ConditionalWrite> writes, std::vector<catalog::RevisionCondition> conditions) override {
+  Task<Status> commit_writes(std::vector<catalog::ConditionalWrite> writes,
+                             std::vector<catalog::RevisionCondition> conditions) override {
     CO_RETURN_IF_ERROR(co_await cluster_->confirm_catalog());
     co_return co_await cluster_->call_etcd(
         [&](catalog::EtcdClient& etcd) { return etcd.commit_writes(writes, conditions); });

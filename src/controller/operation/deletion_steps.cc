@@ -71,7 +71,8 @@ Action purge_deleted_tenant(const StepContext& context) {
   std::erase_if(states, [&](const DeletionState& state) {
     return context.tenant && get_tenant_id(state.deletion.tenant()) == get_tenant_id(*context.tenant);
   });
-  const StatusOr<TenantRecord> record = select_tenant_to_purge(states, request, context.operation.actor().project());
+  const StatusOr<TenantRecord> record =
+      select_tenant_to_purge(states, request, context.operation.actor().project());
   if (!record.ok()) return context.finish_operation(record.status());
   if (auto transition = mark_name_reused(context, *record)) return *transition;
   Deletion deletion = *std::ranges::find(context.deletions, record->timeline(),

@@ -19,7 +19,8 @@ constexpr Duration kSubmissionTimeout = 60s;
 /// After a longer effect, the placement may have changed, or another executor may have taken over.
 constexpr Duration kMaxRecordAge = 1s;
 
-/// Returns what a client or a repeated request needs of `operation`. Its size does not depend on the request's.
+/// Returns what a client or a repeated request needs of `operation`. Its size does not depend on the
+/// request's.
 Operation summarize_operation(Operation operation) {
   operation.clear_previous_record();
   operation.clear_changes();
@@ -28,7 +29,9 @@ Operation summarize_operation(Operation operation) {
   return operation;
 }
 
-std::string get_token_key(const Operation& operation) { return catalog::kTokenPrefix + operation.actor().name(); }
+std::string get_token_key(const Operation& operation) {
+  return catalog::kTokenPrefix + operation.actor().name();
+}
 
 }  // namespace
 
@@ -170,8 +173,8 @@ Task<Status> OperationExecutor::check_token(Operation operation) {
   if (entry && entry->revision == operation.token_revision() &&
       (expires_at_us == 0 || expires_at_us > environment_.get_time_us()))
     co_return OkStatus();
-  co_return make_error(StatusCode::kUnauthenticated, "token {:?} was revoked or has expired during the request",
-                       operation.actor().name());
+  co_return make_error(StatusCode::kUnauthenticated,
+                       "token {:?} was revoked or has expired during the request", operation.actor().name());
 }
 
 Task<StatusOr<Operation>> OperationExecutor::refuse_operation(Operation operation, Status cause) {
@@ -180,8 +183,9 @@ Task<StatusOr<Operation>> OperationExecutor::refuse_operation(Operation operatio
   set_error(cause, operation);
   operation.set_is_refused(true);
   operation.set_step(Operation::DONE);
-  const std::vector<catalog::ConditionalWrite> writes = {
-      {.key = get_operation_key(operation.id()), .value = encode_stored_message(operation), .expected_revision = 0}};
+  const std::vector<catalog::ConditionalWrite> writes = {{.key = get_operation_key(operation.id()),
+                                                          .value = encode_stored_message(operation),
+                                                          .expected_revision = 0}};
   CO_RETURN_IF_ERROR(co_await environment_.commit_writes(writes, {}));
   co_return operation;
 }
@@ -249,7 +253,7 @@ Task<> OperationExecutor::run_attempt(std::string name, Attempt attempt) {
       Action action = get_next_action(*records, observations);
       if (auto* transition = std::get_if<Transition>(&action)) {
         status = co_await store_transition(*records, std::move(*transition));
-        if (absl::IsInvalidArgument(status)) rejection = status.message();
+        if (absl::IsInvalidArgument(status)) rejection = std::string(status.message());
         break;
       }
       const Effect effect = std::get<Effect>(action);

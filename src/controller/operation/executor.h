@@ -45,8 +45,8 @@ class OperationExecutor {
       : environment_(environment), controller_id_(std::move(controller_id)) {}
 
   /// Waits until the tenant has no other operation, stores `operation` and starts it. If one with its id is
-  /// stored already, returns that one. An `operation` that has an error is refused with it. The refusal of one
-  /// with a request_hash is stored, and so applies to its repetitions.
+  /// stored already, returns that one. An `operation` that has an error is refused with it. The refusal of
+  /// one with a request_hash is stored, and so applies to its repetitions.
   Task<StatusOr<proto::Operation>> submit_operation(proto::Operation operation);
   /// Returns the stored operation once it is DONE, or after `timeout`.
   Task<StatusOr<proto::Operation>> wait_for_operation(uint64_t id, Duration timeout);

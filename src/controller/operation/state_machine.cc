@@ -91,7 +91,8 @@ bool needs_cleanup(const TenantRecord& tenant, int64_t time_us) {
 Status check_interruption(const Operation& operation, int64_t time_us) {
   if (operation.is_committed() || time_us - operation.updated_at_us() <= kMaxInterruption.count())
     return OkStatus();
-  return make_error(StatusCode::kCancelled, "the operation was interrupted over {} minutes after its last step",
+  return make_error(StatusCode::kCancelled,
+                    "the operation was interrupted over {} minutes after its last step",
                     kMaxInterruption / 1min);
 }
 
@@ -154,7 +155,8 @@ Action get_next_action(const Records& records, const Observations& observations)
                                                operation.is_committed() ? "the change is stored, but " : "",
                                                operation.abort_reason()));
   }
-  for (const Status& status : {records.token_status, check_interruption(operation, observations.resumed_at_us)}) {
+  for (const Status& status :
+       {records.token_status, check_interruption(operation, observations.resumed_at_us)}) {
     if (!status.ok()) return context.finish_operation(status);
   }
   if (context.is_at_step(Operation::ACCEPTED)) {
@@ -200,7 +202,8 @@ Status check_request(const Operation& operation, const std::optional<TenantRecor
     if (!is_active) return OkStatus();
     // A client that repeats a creation takes AlreadyExists for success.
     if (!is_visible(operation.actor(), *tenant))
-      return make_error(StatusCode::kFailedPrecondition, "tenant {:?} already exists in another project", name);
+      return make_error(StatusCode::kFailedPrecondition, "tenant {:?} already exists in another project",
+                        name);
     return make_error(StatusCode::kAlreadyExists, "tenant {:?} already exists", name);
   }
   if (operation.has_deletion() && !selects_active_tenant(operation, tenant)) {

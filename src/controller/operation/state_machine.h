@@ -54,7 +54,8 @@ struct Records {
 /// What one attempt has learned. It is never stored, so an attempt after a takeover starts without it.
 struct Observations {
   int64_t time_us = 0;
-  /// When this controller last continued after over kMaxInterruption, during which it was frozen or lacked etcd.
+  /// When this controller last continued after over kMaxInterruption, during which it was frozen or lacked
+  /// etcd.
   int64_t resumed_at_us = 0;
   std::map<Effect, Status> results;
   /// The record of the new timeline. For an update, only its passwords count.

@@ -21,10 +21,10 @@ Action reserve_timeline(const StepContext& context) {
   (transition.tenant ? *transition.tenant->mutable_pending_successor() : transition.tenant.emplace()) = plan;
   if (const size_t size_bytes = transition.tenant->ByteSizeLong();
       size_bytes > kMaxRecordBytes && !context.operation.has_recovery()) {
-    return context.finish_operation(make_error(
-        StatusCode::kFailedPrecondition,
-        "the record of tenant {:?} would have {} bytes of settings and former timelines, above the limit of {}",
-        context.operation.tenant_name(), size_bytes, kMaxRecordBytes));
+    return context.finish_operation(make_error(StatusCode::kFailedPrecondition,
+                                               "the record of tenant {:?} would have {} bytes of settings "
+                                               "and former timelines, above the limit of {}",
+                                               context.operation.tenant_name(), size_bytes, kMaxRecordBytes));
   }
   return transition;
 }

@@ -125,7 +125,8 @@ std::vector<TenantRecord> select_deleted_tenants(const std::vector<DeletionState
 }
 
 StatusOr<TenantRecord> select_tenant_to_purge(const std::vector<DeletionState>& states,
-                                              const proto::DeleteTenantRequest& request, const std::string& project) {
+                                              const proto::DeleteTenantRequest& request,
+                                              const std::string& project) {
   const std::string& name = request.name();
   std::vector<TenantId> ids;
   TenantRecord selected;

@@ -34,9 +34,11 @@ std::vector<DeletionState> assess_retention(std::vector<proto::Deletion> deletio
 std::vector<proto::TenantRecord> select_deleted_tenants(const std::vector<DeletionState>& states);
 
 /// Returns the last record of the only deleted tenant that `request` may select. Returns NotFound without
-/// one, and FailedPrecondition for several. A nonempty `project` hides the tenants whose last record has another.
+/// one, and FailedPrecondition for several. A nonempty `project` hides the tenants whose last record has
+/// another.
 StatusOr<proto::TenantRecord> select_tenant_to_purge(const std::vector<DeletionState>& states,
-                                                     const proto::DeleteTenantRequest& request, const std::string& project);
+                                                     const proto::DeleteTenantRequest& request,
+                                                     const std::string& project);
 
 /// Returns the retained timelines of earlier tenants with the name of `tenant` that lack is_name_reused.
 std::vector<proto::Deletion> list_unmarked_predecessors(const std::vector<DeletionState>& states,

@@ -104,9 +104,9 @@ Status apply_options(const proto::TenantOptions& options, const Inventory& inven
     tenant.set_log_quota_bytes(options.log_quota_bytes());
   }
   if (options.has_retention_seconds()) {
-    // For other options, 0 means that there is no limit.
-    RETURN_IF_ERROR(check_range("retention_seconds", options.retention_seconds(), 1, kMaxSeconds));
-    tenant.set_retention_seconds(options.retention_seconds());
+    RETURN_IF_ERROR(check_range("retention_seconds", options.retention_seconds(), 0, kMaxSeconds));
+    // In the record, 0 would select the default.
+    tenant.set_retention_seconds(std::max<uint64_t>(options.retention_seconds(), 1));
   }
   if (options.has_suspend_after_seconds()) {
     RETURN_IF_ERROR(check_range("suspend_after_seconds", options.suspend_after_seconds(), 0, kMaxSeconds));

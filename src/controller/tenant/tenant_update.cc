@@ -36,8 +36,8 @@ Task<bool> is_idle_candidate(Cluster* cluster, TenantRecord tenant, std::string 
   });
 }
 
-/// Returns the agents that may run a primary although they are no candidates, as during a move that waits for a
-/// session. Without `view`, that may be any.
+/// Returns the agents that may run a primary although they are no candidates, as during a move that waits for
+/// a session. Without `view`, that may be any.
 NodeIds list_former_candidates(const Cluster& cluster, const TenantRecord& tenant,
                                const StatusOr<consensus::QuorumView>& view) {
   const proto::Writer* writer = view.ok() ? consensus::find_latest_writer(*view) : nullptr;
@@ -55,7 +55,8 @@ NodeIds list_former_candidates(const Cluster& cluster, const TenantRecord& tenan
 
 Task<Status> check_agents(Cluster* cluster, NodeIds agent_ids, proto::CheckOptionsAppliedRequest request) {
   Status status;
-  for (const auto& reply : co_await cluster->call_live_nodes<proto::Empty>(agent_ids, request, kRequestTimeout)) {
+  for (const auto& reply :
+       co_await cluster->call_live_nodes<proto::Empty>(agent_ids, request, kRequestTimeout)) {
     if (absl::IsInvalidArgument(reply.status())) co_return reply.status();
     status.Update(reply.status());
   }
@@ -109,7 +110,8 @@ Task<Status> wait_until_applied(Cluster* cluster, TenantRecord tenant, bool chec
     CO_RETURN_IF_ERROR(absl::IsInvalidArgument(agents_status) || status.ok() ? agents_status : status);
     // In this order, a primary that moves meanwhile goes to an agent that has the change.
     const auto view = co_await cluster->read_quorum_view(tenant, kRequestTimeout);
-    CO_RETURN_IF_ERROR(co_await check_agents(cluster, list_former_candidates(*cluster, tenant, view), request));
+    CO_RETURN_IF_ERROR(
+        co_await check_agents(cluster, list_former_candidates(*cluster, tenant, view), request));
     if (!checks_passwords) co_return OkStatus();
     CO_RETURN_IF_ERROR(view.status());
     co_return co_await check_passwords_committed(cluster, tenant, *view);

@@ -140,7 +140,7 @@ def test_cli_needs_only_a_url_and_a_token(shared_cluster, tmp_path):
     environment = CLIENT_ENVIRONMENT | {"BATON_URL": client.url, "BATON_TOKEN": client.token}
 
     def run_command(*arguments):
-        return run_program(BATON, "--dir", tmp_path, "tenant", *arguments, env=environment).stdout.strip()
+        return run_program(BATON, "tenant", *arguments, env=environment, cwd=tmp_path).stdout.strip()
 
     run_command("create", "shop")
     url = run_command("url", "shop")
@@ -258,7 +258,7 @@ def test_token_can_do_everything_while_controllers_are_killed(new_cluster, tmp_p
         killer.start()
         if max_kill_delay == 0:
             wait_until(lambda: cluster.get_node(f"controller-{index + 1}")["state"] == "down", "the crash")
-        output = run_program(BATON, "--dir", tmp_path, *arguments, env=environment).stdout.strip()
+        output = run_program(BATON, *arguments, env=environment, cwd=tmp_path).stdout.strip()
         killer.join()
         wait_until(lambda: cluster.get_node(f"controller-{index + 1}")["state"] == "down", "the crash")
         cluster.start_node(f"controller-{index + 1}")

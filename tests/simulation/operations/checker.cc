@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "catalog/token_key.h"
 #include "controller/operation/audit_entry.h"
 #include "simulation/operations/controller.h"
 
@@ -41,6 +42,7 @@ void Checker::check_transaction(const std::vector<catalog::ConditionalWrite>& wr
   if (stored) {
     world_.check_invariant(stored->step() != Operation::DONE, "an operation has changed after its end");
     world_.check_invariant(operation.is_committed() || !stored->is_committed(), "a commit was reversed");
+    if (operation.is_committed() && !stored->is_committed()) check_commit(*stored, operation);
   }
   for (const auto& [key, value, revision] : writes) {
     if (!key.starts_with(catalog::kTenantPrefix)) continue;
@@ -49,9 +51,25 @@ void Checker::check_transaction(const std::vector<catalog::ConditionalWrite>& wr
   }
   for (const Deletion& deletion : deletions) check_deletion(operation, deletion);
   if (stored && operation.step() == Operation::DONE) {
-    *operation.mutable_previous_record() = stored->previous_record();
+    *operation.mutable_previous_record() =
+        world_.find_record<Operation>(controller::kRunningOperationPrefix + operation.tenant_name())
+            ->previous_record();
     check_operation(operation);
   }
+}
+
+void Checker::check_commit(const Operation& previous, const Operation& operation) {
+  world_.check_invariant(!world_.refused_ids.contains(operation.id()), "a refused request has committed");
+  const proto::Actor& actor = operation.actor();
+  world_.check_invariant(
+      operation.token_revision() == world_.get_revision(catalog::kTokenPrefix + actor.name()),
+      "the request of a revoked token has committed");
+  world_.check_invariant(
+      operation.updated_at_us() - previous.updated_at_us() <= controller::kMaxInterruption.count(),
+      "an operation has committed after a long interruption");
+  world_.check_invariant(!operation.has_deletion() || actor.project().empty() ||
+                             actor.project() == last_projects_[operation.tenant_id()],
+                         "an actor has deleted or purged a tenant of another project");
 }
 
 void Checker::check_operation(const Operation& operation) {
@@ -83,9 +101,11 @@ void Checker::check_operation(const Operation& operation) {
 void Checker::check_tenant(const Operation& operation, const TenantRecord& previous,
                            const TenantRecord& current, const std::vector<Deletion>& deletions) {
   const bool was_active = previous.state() == TenantRecord::ACTIVE;
-  if (current.state() == TenantRecord::ACTIVE)
+  if (current.state() == TenantRecord::ACTIVE) {
+    last_projects_[current.id()] = current.project();
     world_.check_invariant(world_.storage.timelines[current.timeline()].accepts_writer(),
                            "an active timeline has no log");
+  }
   if (!was_active) return;
   const proto::Actor& actor = operation.actor();
   // Any operation may discard the timeline that an interrupted one has left.
@@ -170,7 +190,8 @@ void Checker::check_quiescence() {
   const auto entries = world_.list_records<proto::AuditEntry>(controller::kAuditPrefix);
   for (const Operation& operation : world_.list_records<Operation>(controller::kOperationPrefix)) {
     world_.check_invariant(operation.step() == Operation::DONE, "an operation has not ended");
-    world_.check_invariant(std::ranges::count(entries, operation.id(), &proto::AuditEntry::id) == 1,
+    world_.check_invariant(std::ranges::count(entries, operation.id(), &proto::AuditEntry::id) ==
+                               (operation.is_refused() ? 0 : 1),
                            "an operation has not exactly one audit entry");
   }
   std::set<uint64_t> named_timelines;

@@ -18,6 +18,7 @@ class Checker {
   bool is_etcd_restored = false;
 
  private:
+  void check_commit(const proto::Operation& previous, const proto::Operation& operation);
   void check_operation(const proto::Operation& operation);
   void check_tenant(const proto::Operation& operation, const proto::TenantRecord& previous,
                     const proto::TenantRecord& current, const std::vector<proto::Deletion>& deletions);
@@ -27,6 +28,8 @@ class Checker {
   bool prints_trace_;
   /// By name: the tenant that was deleted last.
   std::map<std::string, uint64_t> last_deleted_ids_;
+  /// By tenant id.
+  std::map<uint64_t, std::string> last_projects_;
 };
 
 }  // namespace baton::operation_simulation

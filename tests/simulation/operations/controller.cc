@@ -71,7 +71,9 @@ Controller::Controller(World& world, Directory& directory, const std::string& id
 }
 
 Task<> Controller::submit_operation(proto::Operation operation) {
-  (co_await executor_.submit_operation(std::move(operation))).IgnoreError();
+  const Status status = (co_await executor_.submit_operation(operation)).status();
+  if (!status.ok() && !absl::IsUnavailable(status) && !absl::IsUnauthenticated(status))
+    world_.refused_ids.insert(operation.id());
 }
 
 Task<Status> Controller::send_message() {
@@ -91,20 +93,22 @@ Task<StatusOr<catalog::KeyRange>> Controller::read_prefix(std::string prefix) {
   co_return world_.read_prefix(prefix);
 }
 
-Task<Status> Controller::commit_writes(std::vector<catalog::ConditionalWrite> writes) {
+Task<Status> Controller::commit_writes(std::vector<catalog::ConditionalWrite> writes,
+                                       std::vector<catalog::RevisionCondition> conditions) {
   if (const Status status = co_await send_message(); !status.ok()) {
-    if (world_.draw_percent(50)) spawn(world_.context->get_executor(), commit_later(writes));
+    if (world_.draw_percent(50)) spawn(world_.context->get_executor(), commit_later(writes, conditions));
     co_return status;
   }
-  const Status status = world_.commit_writes(writes);
+  const Status status = world_.commit_writes(writes, conditions);
   CO_RETURN_IF_ERROR(co_await send_message());
   co_return status;
 }
 
-Task<> Controller::commit_later(std::vector<catalog::ConditionalWrite> writes) {
+Task<> Controller::commit_later(std::vector<catalog::ConditionalWrite> writes,
+                                std::vector<catalog::RevisionCondition> conditions) {
   co_await world_.sleep_for(
       &kNetwork, std::chrono::milliseconds(world_.draw_below(world_.draw_percent(50) ? 200 : 8000)));
-  world_.commit_writes(writes).IgnoreError();
+  world_.commit_writes(writes, conditions).IgnoreError();
 }
 
 Task<bool> Controller::is_executor_running(proto::Operation operation) {
@@ -183,6 +187,8 @@ Status Controller::plan_timeline(const controller::Records& records, controller:
       if (deleted.name() == plan.name()) observations.source = deleted;
     }
     if (!observations.source) return absl::NotFoundError("no deleted tenant has the name");
+    if (!plan.project().empty() && plan.project() != observations.source->project())
+      return absl::NotFoundError("the deleted tenant belongs to another project");
     plan.set_project(observations.source->project());
     *plan.mutable_former_timelines() = observations.source->former_timelines();
     plan.add_former_timelines(observations.source->timeline());
@@ -212,7 +218,7 @@ Task<> Controller::advance_timelines() {
     co_await world_.sleep_for(this, 700ms);
     if (!world_.is_catalog_proven) continue;
     const std::vector<catalog::ConditionalWrite> writes = advance_timeline(world_);
-    if (!writes.empty()) (co_await commit_writes(writes)).IgnoreError();
+    if (!writes.empty()) (co_await commit_writes(writes, {})).IgnoreError();
   }
 }
 

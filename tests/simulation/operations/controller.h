@@ -20,7 +20,8 @@ class Controller : public controller::OperationEnvironment, public Process {
   void notify_waiters() override {}
   Task<StatusOr<std::optional<catalog::KeyValue>>> read_key(std::string key) override;
   Task<StatusOr<catalog::KeyRange>> read_prefix(std::string prefix) override;
-  Task<Status> commit_writes(std::vector<catalog::ConditionalWrite> writes) override;
+  Task<Status> commit_writes(std::vector<catalog::ConditionalWrite> writes,
+                             std::vector<catalog::RevisionCondition> conditions) override;
   Task<bool> is_executor_running(proto::Operation operation) override;
   Task<Status> run_effect(controller::Effect effect, const controller::Records* records,
                           controller::Observations* observations) override;
@@ -28,7 +29,8 @@ class Controller : public controller::OperationEnvironment, public Process {
  private:
   /// One message, which is delayed and can be lost.
   Task<Status> send_message();
-  Task<> commit_later(std::vector<catalog::ConditionalWrite> writes);
+  Task<> commit_later(std::vector<catalog::ConditionalWrite> writes,
+                      std::vector<catalog::RevisionCondition> conditions);
   Status apply_effect(controller::Effect effect, const controller::Records& records,
                       controller::Observations& observations);
   Status plan_timeline(const controller::Records& records, controller::Observations& observations);

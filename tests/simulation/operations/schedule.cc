@@ -2,6 +2,7 @@
 
 #include <list>
 
+#include "catalog/token_key.h"
 #include "simulation/operations/checker.h"
 #include "simulation/operations/controller.h"
 
@@ -13,6 +14,8 @@ using proto::TenantRecord;
 
 constexpr int kStepCount = 150;
 const std::array<std::string, 2> kNames = {"depot", "shop"};
+const std::string kTokenName = "token";
+const std::string kTokenKey = catalog::kTokenPrefix + kTokenName;
 const std::array<std::string, 3> kControllerIds = {"controller-1", "controller-2", "controller-3"};
 
 class Schedule {
@@ -20,6 +23,7 @@ class Schedule {
   Schedule(uint64_t seed, bool prints_trace) : world_(seed), checker_(world_, prints_trace) {
     world_.check_transaction = std::bind_front(&Checker::check_transaction, &checker_);
     for (const std::string& id : kControllerIds) restart_controller(id);
+    replace_token();
   }
   ~Schedule() { world_.context.reset(); }
 
@@ -28,6 +32,8 @@ class Schedule {
     for (int step = 0; step < kStepCount; ++step) {
       if (world_.draw_percent(45)) submit_request();
       if (world_.draw_percent(15)) inject_fault();
+      if (world_.draw_percent(5)) replace_token();
+      if (world_.draw_below(kStepCount) == 0) freeze_controllers();
       run_workload();
       world_.run_for(std::chrono::milliseconds(world_.draw_below(world_.draw_percent(50) ? 100 : 2000)));
       checker_.check_histories();
@@ -67,6 +73,15 @@ class Schedule {
     if (kind >= 4) world_.storage.down_ids.clear();
   }
 
+  void replace_token() { world_.commit_writes({{.key = kTokenKey, .value = ""}}).IgnoreError(); }
+
+  void freeze_controllers() {
+    const Duration duration = controller::kMaxInterruption + 1min;
+    for (const auto& [id, controller] : directory_)
+      controller->resume_time_us = world_.time_us + duration / 1us;
+    world_.run_for(duration);
+  }
+
   /// A writer with an outdated catalog can use any timeline that was ever active.
   void run_workload() {
     for (TenantRecord& tenant : world_.list_records<TenantRecord>(catalog::kTenantPrefix)) {
@@ -86,6 +101,7 @@ class Schedule {
 
   void draw_options(proto::TenantOptions& options) {
     const uint64_t kind = world_.draw_below(5);
+    if (world_.draw_percent(30)) options.set_project(world_.draw_percent(50) ? "ci" : "");
     if (kind <= 1) options.set_is_protected(world_.draw_percent(30));
     if (kind == 2) options.set_retention_seconds(1 + world_.draw_below(200));
     if (kind == 3) options.set_expires_at_us(world_.time_us + 5'000'000);
@@ -105,8 +121,13 @@ class Schedule {
     operation.set_id(world_.random() | 1);
     operation.set_tenant_name(draw_element(kNames));
     operation.mutable_actor()->set_is_admin(world_.draw_percent(75));
-    if (!operation.actor().is_admin() && world_.draw_percent(50))
+    operation.set_request_hash("hash");
+    if (world_.draw_percent(operation.actor().is_admin() ? 20 : 50))
       operation.mutable_actor()->set_project("ci");
+    if (world_.draw_percent(50)) {
+      operation.mutable_actor()->set_name(kTokenName);
+      operation.set_token_revision(world_.get_revision(kTokenKey));
+    }
     const uint64_t kind = world_.draw_below(16);
     if (kind <= 2) operation.mutable_creation();
     if (kind == 3) operation.mutable_creation()->set_source_name(draw_element(kNames));
@@ -119,11 +140,16 @@ class Schedule {
     return operation;
   }
 
-  /// Some requests repeat the previous one's idempotency key.
+  /// Some requests repeat the idempotency key of the previous one, and some that of any earlier one.
   void submit_request() {
-    if (request_.id() == 0 || world_.draw_percent(85)) request_ = draw_request();
+    if (requests_.empty() || world_.draw_percent(85)) requests_.push_back(draw_request());
+    if (world_.draw_percent(10)) send_request(draw_element(requests_));
+    send_request(requests_.back());
+  }
+
+  void send_request(const Operation& request) {
     spawn(world_.context->get_executor(),
-          directory_[draw_element(kControllerIds)]->submit_operation(request_));
+          directory_[draw_element(kControllerIds)]->submit_operation(request));
   }
 
   /// The catalog's backup reveals the older copy, unless it is as old.
@@ -141,7 +167,7 @@ class Schedule {
   std::list<Controller> controllers_;
   std::vector<TenantRecord> seen_records_;
   std::vector<KeyMap> etcd_copies_;
-  Operation request_;
+  std::vector<Operation> requests_;
 };
 
 }  // namespace

@@ -40,9 +40,13 @@ catalog::KeyRange World::read_prefix(const std::string& prefix) const {
   return range;
 }
 
-Status World::commit_writes(const std::vector<catalog::ConditionalWrite>& writes) {
+Status World::commit_writes(const std::vector<catalog::ConditionalWrite>& writes,
+                            const std::vector<catalog::RevisionCondition>& conditions) {
+  for (const auto& [key, expected_revision] : conditions) {
+    if (expected_revision != get_revision(key)) return absl::AbortedError("a revision has changed");
+  }
   for (const auto& [key, value, expected_revision] : writes) {
-    if (expected_revision && *expected_revision != (keys.contains(key) ? keys.at(key).revision : 0))
+    if (expected_revision && *expected_revision != get_revision(key))
       return absl::AbortedError("a revision has changed");
   }
   check_transaction(writes);

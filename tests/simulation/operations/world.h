@@ -36,7 +36,12 @@ struct World {
   void check_invariant(bool condition, std::string_view description);
 
   [[nodiscard]] catalog::KeyRange read_prefix(const std::string& prefix) const;
-  Status commit_writes(const std::vector<catalog::ConditionalWrite>& writes);
+  Status commit_writes(const std::vector<catalog::ConditionalWrite>& writes,
+                       const std::vector<catalog::RevisionCondition>& conditions = {});
+  /// Returns 0 for an absent key.
+  [[nodiscard]] int64_t get_revision(const std::string& key) const {
+    return keys.contains(key) ? keys.at(key).revision : 0;
+  }
 
   template <class Record>
   [[nodiscard]] std::optional<Record> find_record(const std::string& key) const {
@@ -55,6 +60,9 @@ struct World {
   Status violation;
   /// Of each request to etcd or to a node.
   uint64_t failure_percent = 0;
+
+  /// The requests whose client was told that they have no effect.
+  std::set<uint64_t> refused_ids;
 
   KeyMap keys;
   int64_t revision = 0;

@@ -1,0 +1,15 @@
+# A token purged another project's deleted tenant
+
+**Found by** an independent tester (a model), in the area of management.
+
+**Symptom.** A tenant was deleted and undeleted, moved to another project and deleted again. A token of its first project then purged it.
+Also, after a token had purged its own tenant, a repeated purge of that name destroyed another project's earlier tenant.
+
+**Cause.** Deletion records were filtered by project before each tenant's last one was selected, and before earlier tenants were marked.
+
+**Fix.** All records are assessed, and only whole tenants are filtered, by their last record.
+
+**Cost.** None.
+
+**Test.** `test_former_project_cannot_purge_a_tenant` and `test_repeated_purge_spares_an_earlier_tenant_of_another_project` in
+`tests/integration/security/test_token_limits.py`. They failed without the fix. The simulation has the planted bug.

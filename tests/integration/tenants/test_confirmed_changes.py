@@ -1,0 +1,49 @@
+"""`tenant set` succeeds only if the present primary, or the next one, has the change."""
+
+import subprocess
+
+import psycopg
+import pytest
+
+from support.cluster import BATON
+from support.items import run_sql
+from support.rpc import call_node
+from support.waiting import wait_until
+
+
+@pytest.mark.parametrize("is_blocked", [False, True])
+def test_rotation_of_a_suspended_tenant_reports_its_effect(shared_cluster, is_blocked):
+    cluster, name = shared_cluster, f"suspended_{int(is_blocked)}"
+    cluster.create_tenant(name)
+    old_url = cluster.get_url(name)
+    if is_blocked:
+        run_sql(old_url, "BEGIN; ALTER ROLE app PASSWORD 'unused'; PREPARE TRANSACTION 'blocker'")
+    cluster.run("tenant", "set", name, "--suspend-after=1s")
+    wait_until(lambda: cluster.get_tenant(name)["state"] == "suspended", "the suspension")
+
+    result = cluster.run("tenant", "set", name, "--rotate-passwords", "--suspend-after=0", check=False)
+    if is_blocked:
+        assert result.returncode == 1 and "prepared transaction" in result.stderr
+    else:
+        assert result.returncode == 0 and cluster.query("SELECT 1", name=name) == [(1,)]
+        with pytest.raises(psycopg.OperationalError, match="password authentication failed"):
+            run_sql(old_url, "SELECT 1")
+
+
+def test_change_reaches_the_primary_of_a_former_candidate(new_cluster):
+    cluster = new_cluster
+    cluster.start("--agents=4")
+    agent_id = cluster.wait_for_primary()["primary"]["agent"]
+    with cluster.connect(autocommit=False) as blocker:
+        blocker.execute("SELECT pg_advisory_lock(1)")
+        with subprocess.Popen([BATON, "--dir", cluster.directory, "node", "drain", agent_id]) as drain:
+            try:
+                request = (cluster, "controller-1", "GetCatalogRequest", "", "CatalogSnapshot")
+                wait_until(lambda: f'agents: "{agent_id}"' not in call_node(*request), "other candidates")
+            finally:
+                drain.kill()
+        cluster.run("node", "drain", agent_id, "--cancel")
+
+        cluster.run("tenant", "set", "main", "max_connections=123")
+        assert cluster.query("SHOW max_connections") == [("123",)]
+        blocker.close()
