@@ -19,7 +19,7 @@ def list_tenants(cluster):
 def list_value_options(*words):
     """Yields the words of each command, with each of its options that takes a value and the value's type."""
     options, _, subcommands = run_program(BATON, *words, "--help").stdout.partition("Subcommands:")
-    yield from ((words, *match) for match in re.findall(r"^ +(--[a-z-]+) ([A-Z][^\s:]*)", options, re.M))
+    yield from ((words, *match) for match in re.findall(r"^ +(--[a-z-]+) ([A-Z]{2}[^\s:]*)", options, re.M))
     for child in re.findall(r"^  ([a-z-]+) ", subcommands, re.M):
         yield from list_value_options(*words, child)
 

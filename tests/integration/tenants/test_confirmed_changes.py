@@ -44,6 +44,8 @@ def test_change_reaches_the_primary_of_a_former_candidate(new_cluster):
                 drain.kill()
         cluster.run("node", "drain", agent_id, "--cancel")
 
-        cluster.run("tenant", "set", "main", "max_connections=123")
-        assert cluster.query("SHOW max_connections") == [("123",)]
+        # The first change may also wait for the move that the drain has begun.
+        for value in ("123", "124"):
+            cluster.run("tenant", "set", "main", f"max_connections={value}")
+            assert cluster.query("SHOW max_connections") == [(value,)]
         blocker.close()

@@ -101,7 +101,6 @@ class Schedule {
 
   void draw_options(proto::TenantOptions& options) {
     const uint64_t kind = world_.draw_below(5);
-    if (world_.draw_percent(30)) options.set_project(world_.draw_percent(50) ? "ci" : "");
     if (kind <= 1) options.set_is_protected(world_.draw_percent(30));
     if (kind == 2) options.set_retention_seconds(1 + world_.draw_below(200));
     if (kind == 3) options.set_expires_at_us(world_.time_us + 5'000'000);
@@ -136,6 +135,9 @@ class Schedule {
     if (kind == 8) operation.mutable_recovery();
     if (kind == 9) operation.mutable_split()->set_new_shard_count(world_.draw_percent(70) ? 2 : 4);
     if (kind == 10 || kind == 11) draw_options(*operation.mutable_update()->mutable_options());
+    // The API refuses this for a token with a project.
+    if (operation.has_update() && operation.actor().project().empty() && world_.draw_percent(50))
+      operation.mutable_update()->mutable_options()->set_project(world_.draw_percent(50) ? "ci" : "");
     if (kind >= 12) draw_deletion(operation.tenant_name(), *operation.mutable_deletion());
     return operation;
   }
