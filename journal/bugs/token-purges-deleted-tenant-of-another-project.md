@@ -7,7 +7,8 @@ Also, after a token had purged its own tenant, a repeated purge of that name des
 
 **Cause.** Deletion records were filtered by project before each tenant's last one was selected, and before earlier tenants were marked.
 
-**Fix.** All records are assessed, and only whole tenants are filtered, by their last record.
+**Fix.** All records are assessed, and only whole tenants are filtered, by their last record. The simulation then showed that a purge
+by name selected an earlier tenant while one of another project had the name; that now needs `--id`.
 
 **Cost.** None.
 

@@ -3,7 +3,7 @@
 #include <set>
 
 #include "catalog/catalog_cache.h"
-#include "catalog/timeline_records.h"
+#include "catalog/records.h"
 #include "common/crypto.h"
 #include "common/file.h"
 #include "controller/operation/audit_entry.h"
@@ -20,6 +20,9 @@ const std::set<std::string> kClusterCommands = {
     "tenant export-wal", "tenant import",    "tenant cutover",    "tenant recover", "node drain",
     "node confirm-disk", "monitoring token", "catalog restore",   "backup create",  "backup stop",
     "backup restore",    "rotate secret",    "rotate certificate"};
+
+/// These change nothing, so they need no entry before their end.
+const std::set<std::string> kReadingCommands = {"tenant url", "tenant logs", "monitoring token"};
 
 /// Omits the values of options and the message of `status`, which can contain passwords.
 proto::AuditEntry make_entry(const CLI::App& command, const std::string& path, const Status& status) {
@@ -43,19 +46,17 @@ proto::AuditEntry make_entry(const CLI::App& command, const std::string& path, c
   return entry;
 }
 
-Status store_entry(const ClusterClient& cluster, proto::AuditEntry entry) {
+Status store_entry(const ClusterClient& cluster, proto::AuditEntry entry,
+                   const std::optional<proto::AuditEntry>& unfinished) {
   catalog::EtcdClient etcd = cluster.make_etcd_client(kEtcdTimeout);
   ASSIGN_OR_RETURN(const auto identity, etcd.get(catalog::kIdentityKey));
   if (!identity) return absl::FailedPreconditionError("etcd has no catalog");
   if (!entry.tenant_name().empty()) {
     ASSIGN_OR_RETURN(const auto tenant, catalog::read_record<proto::TenantRecord>(
                                             etcd, catalog::get_tenant_key(entry.tenant_name())));
-    if (tenant.record) {
-      entry.set_tenant_id(catalog::get_tenant_id(*tenant.record).value);
-      entry.set_project(tenant.record->project());
-    }
+    if (tenant.record) controller::set_audited_tenant(*tenant.record, entry);
   }
-  return etcd.put(controller::get_audit_key(entry), encode_stored_message(entry)).status();
+  return controller::write_audit_entry(etcd, entry, unfinished);
 }
 
 }  // namespace
@@ -67,18 +68,27 @@ Status run_audited_command(const CLI::App& app, const CommandLine& command_line)
     command = command->get_subcommands().front();
     path += " " + command->get_name();
   }
-  const auto record_result = [&](const Status& result) {
+  const auto record_entry = [&](const proto::AuditEntry& entry,
+                                const std::optional<proto::AuditEntry>& replaced) {
     // Without a cluster, the command itself fails.
     const auto cluster = ClusterClient::open(command_line.directory);
-    const Status status =
-        cluster.ok() ? store_entry(**cluster, make_entry(*command, path, result)) : OkStatus();
+    return cluster.ok() ? store_entry(**cluster, entry, replaced) : OkStatus();
+  };
+  std::optional<proto::AuditEntry> unfinished;
+  const auto record_result = [&](const Status& result) {
+    const Status status = record_entry(make_entry(*command, path, result), unfinished);
     if (!status.ok()) fmt::print(stderr, "baton: the audit log may lack this command: {}\n", status);
   };
   // psql replaces this process.
   if (path == "psql") record_result(OkStatus());
+  const bool is_audited =
+      kClusterCommands.contains(path) || (kApiCommands.contains(path) && list_api_urls().empty());
+  if (is_audited && !kReadingCommands.contains(path)) {
+    unfinished = controller::mark_unfinished(make_entry(*command, path, OkStatus()));
+    record_entry(*unfinished, std::nullopt).IgnoreError();
+  }
   Status result = command_line.selected_action();
-  if (kClusterCommands.contains(path) || (kApiCommands.contains(path) && list_api_urls().empty()))
-    record_result(result);
+  if (is_audited) record_result(result);
   return result;
 }
 

@@ -3,7 +3,6 @@
 #include <future>
 
 #include "cluster_status/tenant_record.h"
-#include "common/crypto.h"
 #include "controller/api/handlers.h"
 #include "controller/operation/audit_entry.h"
 #include "controller/operation/executor.h"
@@ -84,6 +83,7 @@ Json describe_entry(const AuditEntry& entry) {
                        {"new", Json::parse(change.new_value(), nullptr, false)}});
   }
   const Status status(static_cast<StatusCode>(entry.error_code()), entry.error_message());
+  const std::string_view result = status.ok() ? "ok" : classify_error(status).name;
   return {{"time", cluster_status::describe_time(entry.time_us())},
           {"id", fmt::format("{:016x}", entry.id())},
           {"actor", entry.actor().name()},
@@ -92,7 +92,7 @@ Json describe_entry(const AuditEntry& entry) {
           {"tenant", entry.tenant_name().empty() ? Json() : Json(entry.tenant_name())},
           {"tenant_id", entry.tenant_id() == 0 ? Json() : Json(to_string(TenantId(entry.tenant_id())))},
           {"changes", changes},
-          {"result", status.ok() ? "ok" : classify_error(status).name},
+          {"result", entry.is_unfinished() ? "unknown" : result},
           {"error", describe_error(status)}};
 }
 
@@ -163,13 +163,10 @@ StatusOr<Json> read_page(const Call& call) {
 
 }  // namespace
 
-Task<Status> store_audit_entry(Cluster* cluster, AuditEntry entry) {
-  entry.set_id(generate_random_id());
-  entry.set_time_us(get_unix_time_us());
+Task<Status> store_audit_entry(Cluster* cluster, AuditEntry entry, std::optional<AuditEntry> unfinished) {
   entry.set_error_message(entry.error_message().substr(0, kMaxMessageBytes));
-  co_return co_await cluster->call_etcd([&](catalog::EtcdClient& etcd) {
-    return etcd.put(get_audit_key(entry), encode_stored_message(entry)).status();
-  });
+  co_return co_await cluster->call_etcd(
+      [&](catalog::EtcdClient& etcd) { return write_audit_entry(etcd, entry, unfinished); });
 }
 
 Task<StatusOr<Json>> list_audit_entries(Call* call) {

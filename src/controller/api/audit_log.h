@@ -6,8 +6,9 @@
 
 namespace baton::controller::api {
 
-/// For a request without an operation. Sets the id and the time.
-Task<Status> store_audit_entry(Cluster* cluster, proto::AuditEntry entry);
+/// For a request without an operation. Removes `unfinished`, as write_audit_entry does.
+Task<Status> store_audit_entry(Cluster* cluster, proto::AuditEntry entry,
+                               std::optional<proto::AuditEntry> unfinished = std::nullopt);
 
 /// While this controller leads, moves audit entries from etcd to object storage, and removes the operations
 /// that ended a day ago. Runs until the process exits.

@@ -33,6 +33,8 @@ std::string get_peer_host(int descriptor) {
   return endpoint.address().to_string();
 }
 
+bool is_change(const Route& route) { return route.method != "GET" && !route.path.ends_with("/flush"); }
+
 class Server {
  public:
   explicit Server(Cluster& cluster) : cluster_(&cluster) {}
@@ -50,12 +52,19 @@ class Server {
     status.Update(syntax_status);
     if (status.ok()) status = admit_call(*route, call);
     StatusOr<Json> result;
+    std::optional<proto::AuditEntry> unfinished;
+    if (status.ok() && is_change(*route) && !route->starts_operation()) {
+      unfinished = mark_unfinished(make_entry(*route, call, status));
+      // A swap must work while etcd is full.
+      (co_await store_audit_entry(cluster_, *unfinished)).IgnoreError();
+    }
     if (status.ok()) {
       result = co_await route->handler(&call);
       status = result.status();
     }
-    if (route != nullptr && needs_audit_entry(*route, call, status)) {
-      const Status audit_status = co_await store_audit_entry(cluster_, make_entry(*route, call, status));
+    if (unfinished || (route != nullptr && needs_audit_entry(*route, call, status))) {
+      const Status audit_status =
+          co_await store_audit_entry(cluster_, make_entry(*route, call, status), unfinished);
       // A change has taken effect, whereas a password can still be withheld.
       if (route->method == "GET") status.Update(audit_status);
     }
@@ -110,8 +119,7 @@ class Server {
   }
 
   Status admit_call(const Route& route, const Call& call) {
-    // Neither a read nor a flush needs protection against its repetition.
-    if (route.method == "GET" || route.path.ends_with("/flush")) return OkStatus();
+    if (!is_change(route)) return OkStatus();
     if (!call.request_hash.empty() && !route.starts_operation()) {
       return make_error(StatusCode::kInvalidArgument,
                         "{} {} stores no operation, so it does not accept the header Idempotency-Key",
@@ -144,6 +152,8 @@ class Server {
   [[nodiscard]] proto::AuditEntry make_entry(const Route& route, const Call& call,
                                              const Status& status) const {
     proto::AuditEntry entry;
+    entry.set_id(generate_random_id());
+    entry.set_time_us(get_unix_time_us());
     *entry.mutable_actor() = call.actor;
     entry.set_action(
         fmt::format("{} {}{}", route.method, route.path, call.arguments.admin() ? "?admin=true" : ""));

@@ -41,6 +41,21 @@ std::string get_audit_key(const proto::AuditEntry& entry) {
   return fmt::format("{}{:016x}-{:016x}", kAuditPrefix, entry.time_us(), entry.id());
 }
 
+proto::AuditEntry mark_unfinished(proto::AuditEntry entry) {
+  entry.set_is_unfinished(true);
+  entry.set_error_code(static_cast<int>(StatusCode::kUnknown));
+  entry.set_error_message("the change had begun, and may have taken effect");
+  return entry;
+}
+
+Status write_audit_entry(catalog::EtcdClient& etcd, const proto::AuditEntry& entry,
+                         const std::optional<proto::AuditEntry>& unfinished) {
+  std::vector<catalog::ConditionalWrite> writes = {
+      {.key = get_audit_key(entry), .value = encode_stored_message(entry)}};
+  if (unfinished) writes.push_back({.key = get_audit_key(*unfinished)});
+  return etcd.commit_writes(writes);
+}
+
 void record_changes(const std::optional<proto::TenantRecord>& previous,
                     const std::optional<proto::TenantRecord>& current, proto::Operation& operation) {
   Json old_fields = list_fields(previous);

@@ -3,6 +3,7 @@
 #include <optional>
 #include <string>
 
+#include "catalog/etcd_client.h"
 #include "protocol/operation.pb.h"
 
 namespace baton::controller {
@@ -11,6 +12,12 @@ namespace baton::controller {
 inline constexpr const char* kAuditPrefix = "/baton/audit/";
 
 std::string get_audit_key(const proto::AuditEntry& entry);
+
+/// Returns `entry` as it is stored before its change begins.
+proto::AuditEntry mark_unfinished(proto::AuditEntry entry);
+/// Stores `entry`, and removes the unfinished entry of the same change unless that has left etcd.
+Status write_audit_entry(catalog::EtcdClient& etcd, const proto::AuditEntry& entry,
+                         const std::optional<proto::AuditEntry>& unfinished);
 
 /// Adds the differences between the public fields of two records to operation.changes.
 void record_changes(const std::optional<proto::TenantRecord>& previous,

@@ -70,5 +70,16 @@ TEST(RetentionTest, MinimumRetentionEndsWithTheTenant) {
       assess_retention({make_deletion(former), make_deletion(last)}, {}, 1min / 1us).at(0).is_retained);
 }
 
+TEST(StateMachineTest, CancellationSaysWhetherTheChangeIsStored) {
+  Records records;
+  records.operation.mutable_update();
+  records.operation.set_abort_reason("it was ended");
+  EXPECT_EQ(std::get<Transition>(get_next_action(records, {})).operation.error_message(), "it was ended");
+  records.operation.set_is_committed(true);
+  records.operation.set_step(proto::Operation::COMMITTED);
+  EXPECT_EQ(std::get<Transition>(get_next_action(records, {})).operation.error_message(),
+            "the change is stored, but it was ended");
+}
+
 }  // namespace
 }  // namespace baton::controller

@@ -46,6 +46,17 @@ def test_repeated_purge_spares_an_earlier_tenant_of_another_project(shared_clust
     assert find_deleted_tenant(shared_cluster, "reused")["project"] == "alpha"
 
 
+def test_purge_of_a_moved_tenant_spares_an_earlier_one(shared_cluster):
+    client = ApiClient(shared_cluster, "admin", "alpha")
+    for method in ("PUT", "DELETE", "PUT"):
+        client.fetch_result(method, "/v1/tenants/leaving")
+    shared_cluster.run("tenant", "set", "leaving", "--project=beta")
+
+    assert client.get_status("DELETE", "/v1/tenants/leaving?purge=true&wait=60") == 404
+    tenant_id = find_deleted_tenant(shared_cluster, "leaving")["id"]
+    client.fetch_result("DELETE", f"/v1/tenants/leaving?purge=true&id={tenant_id}")
+
+
 def test_refusal_is_audited_in_the_project_of_its_token(shared_cluster):
     shared_cluster.create_tenant("audited", "--no-start", "--project=alpha")
     owner, stranger = (ApiClient(shared_cluster, "admin", project) for project in ("alpha", "beta"))

@@ -1,0 +1,36 @@
+"""A change without an operation has its audit entry before it takes effect."""
+
+import json
+import subprocess
+
+import pytest
+
+from support.api import ApiClient
+from support.cluster import BATON, CLIENT_ENVIRONMENT
+from support.processes import freeze_tree, resume_processes
+from support.waiting import wait_until
+
+
+@pytest.mark.parametrize("uses_token", [False, True])
+def test_swap_is_audited_before_its_end(cluster, uses_token):
+    client = ApiClient(cluster, "set")
+    variables = {"BATON_URL": client.url, "BATON_TOKEN": client.token} if uses_token else {}
+
+    def list_results():
+        entries = json.loads(cluster.run("audit", "--json").stdout)
+        return [entry["result"] for entry in entries if "swap" in entry["action"]]
+
+    def observe_unfinished_swap():
+        """Frozen agents delay the swap by some seconds. On a busy machine, it can still end unobserved."""
+        processes = [process for pid in agent_pids for process in freeze_tree(pid)]
+        previous_count = len(list_results())
+        arguments = [BATON, "--dir", cluster.directory, "tenant", "swap", "main"]
+        with subprocess.Popen(arguments, env=CLIENT_ENVIRONMENT | variables):
+            try:
+                return wait_until(lambda: list_results()[previous_count:], "the swap's entry") == ["unknown"]
+            finally:
+                resume_processes(processes)
+
+    agent_pids = [node["pid"] for node in cluster.list_nodes("agent")]
+    wait_until(observe_unfinished_swap, "an entry before the end of a swap")
+    assert "unknown" not in list_results()
