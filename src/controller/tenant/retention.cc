@@ -15,7 +15,8 @@ uint64_t get_retention_seconds(const TenantRecord& record, int64_t time_us) {
 }
 
 /// `retention_seconds` is the current one of the tenant, or 0 once that is purged.
-bool is_history_retained(const TenantRecord& record, uint64_t retention_seconds, bool is_last, int64_t time_us) {
+bool is_history_retained(const TenantRecord& record, uint64_t retention_seconds, bool is_last,
+                         int64_t time_us) {
   const std::chrono::microseconds age(std::max<int64_t>(time_us - record.history_end().time_us(), 0));
   const bool is_held =
       is_last && record.state() == TenantRecord::DELETING && time_us < record.retained_until_us();
@@ -85,7 +86,8 @@ std::vector<DeletionState> assess_retention(std::vector<Deletion> deletions,
   const auto apply_retention = [&](const TenantRecord& record) {
     uint64_t seconds = get_retention_seconds(record, time_us);
     // A former timeline that outlasted its deleted tenant would pass for that tenant's last one.
-    if (record.has_history_end() && !is_history_retained(record, seconds, /*is_last=*/true, time_us)) seconds = 0;
+    if (record.has_history_end() && !is_history_retained(record, seconds, /*is_last=*/true, time_us))
+      seconds = 0;
     for (const uint64_t timeline : record.former_timelines()) retentions_seconds[timeline] = seconds;
   };
   for (const Deletion& deletion : deletions) {
