@@ -7,7 +7,7 @@
 **Cause.** The commit's transaction had the settings six times and exceeded etcd's limit, which the executor took for a transient error.
 
 **Fix.** A deletion stores them once. Settings may not grow beyond 64 KiB, nor a record beyond 400 KiB by restores. A transaction that etcd rejects
-ends the operation. `password_timelines`, which grew quadratically with undeletions, lists each timeline once.
+ends the operation.
 
 **Cost.** None.
 
