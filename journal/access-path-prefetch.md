@@ -37,3 +37,5 @@ next queued leaves, which leaves 16. Evaluating the conditions ahead would run u
 **A wrong guess.** `VACUUM`'s second pass still made 131 demand reads. A prefetch skips a page whose WAL is unflushed, and the first pass had just evicted those. It now flushes between the passes.
 
 **Not covered.** Nested loops under `LIMIT` or in parallel workers, correlated subqueries, `INSERT` into a partitioned table, nearest-neighbour scans, GIN and SP-GiST.
+
+**Later change.** Rows are now computed ahead [only with leakproof expressions](bugs/rows-computed-ahead.md).

@@ -24,6 +24,7 @@ SCHEMA = [
     *make_item_table("item", "USING gist (location) INCLUDE (note)"),
     *make_item_table("inserted", "(value) INCLUDE (note)"),
     f"CREATE TABLE reference AS {SELECT_KEYS}",
+    f"CREATE TABLE new_item AS SELECT {ROW_COUNT} + id AS id, id AS value FROM reference",
     "CREATE TABLE child (id bigint REFERENCES item)",
     "CREATE TABLE document (id int PRIMARY KEY, body text STORAGE EXTERNAL)",
     f"INSERT INTO document SELECT id, repeat('x', 6000) FROM generate_series(0, {2 * KEY_COUNT - 1}) id",
@@ -74,7 +75,7 @@ ACCESS_PATHS = {
     "toast": AccessPath("SELECT sum(length(body)) FROM document", 2 * KEY_COUNT * 6000),
     "foreign_keys": AccessPath(f"INSERT INTO child {SELECT_KEYS}", KEY_COUNT),
     "insert": AccessPath(
-        f"INSERT INTO inserted (id, value) SELECT {ROW_COUNT} + id, id FROM reference",
+        "INSERT INTO inserted (id, value) SELECT id, value FROM new_item",
         KEY_COUNT,
         preparation=REMOVE_INSERTED_ROWS,
     ),

@@ -6,13 +6,13 @@
 
 extern "C" {
 #include "access/parallel.h"
+#include "access/sysattr.h"
+#include "access/xact.h"
 #include "catalog/pg_proc.h"
 #include "executor/executor.h"
 #include "nodes/nodeFuncs.h"
-#include "optimizer/optimizer.h"
 #include "utils/fmgroids.h"
 #include "utils/lsyscache.h"
-#include "utils/rel.h"
 }
 
 namespace baton::compute {
@@ -60,26 +60,28 @@ bool completes_node(Plan* plan, bool is_completed, const Plan* target) {
   }
 }
 
-bool is_order_dependent_function(Oid function, void* allows_nextval) {
-  if (function == F_NEXTVAL) return !*static_cast<bool*>(allows_nextval);
+/// A leakproof function raises no error and sends no notice that depends on its arguments.
+bool is_order_dependent_function(Oid function, void* /*context*/) {
   if (function == F_NOW || function == F_GEN_RANDOM_UUID) return false;
-  return function >= FirstGenbkiObjectId || func_volatile(function) != PROVOLATILE_IMMUTABLE;
+  return function >= FirstGenbkiObjectId || func_volatile(function) != PROVOLATILE_IMMUTABLE ||
+         !get_func_leakproof(function);
 }
 
-bool is_order_dependent_expression(Node* node, void* allows_nextval) {
+bool is_order_dependent_expression(Node* node, void* /*context*/) {
   if (node == nullptr) return false;
   switch (nodeTag(node)) {
-    case T_NextValueExpr:
-      return !*static_cast<bool*>(allows_nextval);
     case T_SQLValueFunction:
       return castNode(SQLValueFunction, node)->op != SVFOP_CURRENT_TIMESTAMP;
-    case T_ArrayExpr:
+    case T_Var: {
+      // The statement's own locks and updates change system columns such as xmax.
+      const AttrNumber column = castNode(Var, node)->varattno;
+      return column <= 0 && column != SelfItemPointerAttributeNumber && column != TableOidAttributeNumber;
+    }
     case T_BoolExpr:
     case T_BooleanTest:
     case T_CaseExpr:
     case T_CaseTestExpr:
     case T_CoalesceExpr:
-    case T_CoerceViaIO:
     case T_Const:
     case T_DistinctExpr:
     case T_FuncExpr:
@@ -88,12 +90,10 @@ bool is_order_dependent_expression(Node* node, void* allows_nextval) {
     case T_OpExpr:
     case T_Param:
     case T_RelabelType:
-    case T_RowExpr:
     case T_ScalarArrayOpExpr:
     case T_TargetEntry:
-    case T_Var:
-      return check_functions_in_node(node, is_order_dependent_function, allows_nextval) ||
-             expression_tree_walker_impl(node, is_order_dependent_expression, allows_nextval);
+      return check_functions_in_node(node, is_order_dependent_function, nullptr) ||
+             expression_tree_walker_impl(node, is_order_dependent_expression, nullptr);
     default:
       return true;
   }
@@ -103,20 +103,18 @@ bool is_order_dependent_expression(Node* node, void* allows_nextval) {
 
 void init_lookahead_rules() { previous_run_hook = std::exchange(ExecutorRun_hook, run_executor); }
 
-bool runs_to_completion(const PlanState& node) {
+bool allows_lookahead(const PlanState& node) {
   const EState& statement = *node.state;
-  if (statement.es_plannedstmt == nullptr || statement.es_epq_active != nullptr) return false;
-  const List* subplans = statement.es_plannedstmt->subplans;
-  for (int index = 0; index < list_length(subplans); ++index) {
-    if (completes_node(static_cast<Plan*>(list_nth(subplans, index)), false, node.plan)) return true;
-  }
-  return completes_node(statement.es_plannedstmt->planTree, &statement == unlimited_statement, node.plan);
+  // Any parameter can run a subplan, and any read of a serializable transaction can fail.
+  return statement.es_plannedstmt != nullptr && statement.es_plannedstmt->subplans == NIL &&
+         statement.es_epq_active == nullptr && !IsolationIsSerializable() &&
+         completes_node(statement.es_plannedstmt->planTree, &statement == unlimited_statement, node.plan);
 }
 
-bool is_order_independent(Plan* plan, bool allows_nextval) {
+bool is_order_independent(Plan* plan) {
   if (plan == nullptr) return true;
-  const auto is_independent = [&](List* expressions) {
-    return !is_order_dependent_expression(reinterpret_cast<Node*>(expressions), &allows_nextval);
+  const auto is_independent = [](List* expressions) {
+    return !is_order_dependent_expression(reinterpret_cast<Node*>(expressions), nullptr);
   };
   if (!is_independent(plan->targetlist) || !is_independent(plan->qual)) return false;
   switch (nodeTag(plan)) {
@@ -136,40 +134,20 @@ bool is_order_independent(Plan* plan, bool allows_nextval) {
     case T_ValuesScan:
       return is_independent(castNode(ValuesScan, plan)->values_lists);
     case T_SubqueryScan:
-      return is_order_independent(castNode(SubqueryScan, plan)->subplan, allows_nextval);
+      return is_order_independent(castNode(SubqueryScan, plan)->subplan);
     case T_NestLoop:
       // The inner plan starts again for each row.
       return (IsA(innerPlan(plan), IndexScan) || IsA(innerPlan(plan), IndexOnlyScan)) &&
-             innerPlan(plan)->initPlan == NIL && is_independent(castNode(NestLoop, plan)->join.joinqual) &&
-             is_order_independent(innerPlan(plan), allows_nextval) &&
-             is_order_independent(outerPlan(plan), allows_nextval);
+             is_independent(castNode(NestLoop, plan)->join.joinqual) &&
+             is_order_independent(innerPlan(plan)) && is_order_independent(outerPlan(plan));
     case T_Limit:
-    case T_ProjectSet:
+      return castNode(Limit, plan)->limitOption == LIMIT_OPTION_COUNT &&
+             is_order_independent(outerPlan(plan));
     case T_Result:
-      return is_order_independent(outerPlan(plan), allows_nextval);
+      return is_order_independent(outerPlan(plan));
     default:
       return false;
   }
-}
-
-bool ignores_sequences(const ModifyTableState& insertion) {
-  const ResultRelInfo& target = *insertion.resultRelInfo;
-  const ModifyTable& plan = *castNode(ModifyTable, insertion.ps.plan);
-  // Other parts of the statement can run between the rows of a WITH query.
-  if (&plan.plan != insertion.ps.state->es_plannedstmt->planTree ||
-      plan.onConflictAction == ONCONFLICT_UPDATE || plan.withCheckOptionLists != NIL ||
-      insertion.ps.state->es_plannedstmt->subplans != NIL ||
-      contain_mutable_functions(reinterpret_cast<Node*>(plan.returningLists)))
-    return false;
-  for (int index = 0; target.ri_TrigDesc != nullptr && index < target.ri_TrigDesc->numtriggers; ++index) {
-    if (!target.ri_TrigDesc->triggers[index].tgisinternal) return false;
-  }
-  const TupleConstr* constraints = RelationGetDescr(target.ri_RelationDesc)->constr;
-  for (int index = 0; constraints != nullptr && index < constraints->num_check; ++index) {
-    if (contain_mutable_functions(static_cast<Node*>(stringToNode(constraints->check[index].ccbin))))
-      return false;
-  }
-  return true;
 }
 
 }  // namespace baton::compute

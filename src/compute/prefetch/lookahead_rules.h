@@ -1,6 +1,5 @@
 #pragma once
 
-struct ModifyTableState;
 struct Plan;
 struct PlanState;
 
@@ -12,14 +11,12 @@ namespace baton::compute {
 /// Call it from _PG_init.
 void init_lookahead_rules();
 
-/// Returns whether `node` runs until its end, unless the statement fails.
-bool runs_to_completion(const PlanState& node);
+/// Returns whether the statement of `node` has no subplan, is not serializable, and runs `node` until its end
+/// unless it fails.
+bool allows_lookahead(const PlanState& node);
 
-/// Returns whether computing the next rows of `plan` has no effect, and depends on nothing that the rest of
-/// the statement can change. With `allows_nextval`, it may advance sequences.
-bool is_order_independent(Plan* plan, bool allows_nextval);
-
-/// Returns whether nothing that `insertion` does for a row can read a sequence's state.
-bool ignores_sequences(const ModifyTableState& insertion);
+/// Returns whether computing the next rows of `plan` has no effect, raises no error for any row's values, and
+/// depends on nothing that the rest of the statement can change.
+bool is_order_independent(Plan* plan);
 
 }  // namespace baton::compute

@@ -112,16 +112,15 @@ void prefetch_inner_rows(PlanState& join, Rows rows) {
 }
 
 bool can_look_ahead(PlanState& node) {
-  if (!runs_to_completion(node)) return false;
+  if (!allows_lookahead(node)) return false;
   if (IsA(&node, NestLoopState)) {
     Plan* inner_plan = find_inner_scan(innerPlanState(&node)).plan;
-    return inner_plan != nullptr && inner_plan->initPlan == NIL && is_order_independent(inner_plan, false) &&
-           is_order_independent(outerPlan(node.plan), false);
+    return inner_plan != nullptr && is_order_independent(inner_plan) &&
+           is_order_independent(outerPlan(node.plan));
   }
   const ModifyTableState& change = *castNode(ModifyTableState, &node);
   return change.operation == CMD_INSERT && change.resultRelInfo->ri_NumIndices > 0 &&
-         change.resultRelInfo->ri_projectNew == nullptr &&
-         is_order_independent(outerPlan(node.plan), ignores_sequences(change));
+         change.resultRelInfo->ri_projectNew == nullptr && is_order_independent(outerPlan(node.plan));
 }
 
 /// The state of a node that has missed shared buffers. It lives in its statement's memory.

@@ -157,6 +157,13 @@ def test_access_path_reads_its_pages_in_batches(path_connection, name):
 
 JOIN_ITEM = "LEFT JOIN item USING (id)"
 FAILING_ROWS = f"(SELECT id + 0 / (id - {KEYS[100]}) AS id FROM reference OFFSET 0)"
+DUPLICATE_ID = f"CASE id WHEN {KEYS[100]} THEN 0 ELSE -1 - id END"
+
+
+def handle_unique_violation(query):
+    return f"DO $$ BEGIN INSERT INTO inserted (id, value) {query}; EXCEPTION WHEN unique_violation THEN NULL; END $$"
+
+
 # Each result would change if the join's or the insertion's input were computed ahead.
 ORDER_DEPENDENT_STATEMENTS = {
     "limit": [f"SELECT sum(value) = {sum(KEYS[:100])} FROM (SELECT value FROM {FAILING_ROWS} {JOIN_ITEM} LIMIT 100)"],
@@ -189,6 +196,26 @@ ORDER_DEPENDENT_STATEMENTS = {
         "CREATE TRIGGER store_number BEFORE INSERT ON inserted FOR EACH ROW EXECUTE FUNCTION store_number()",
         "INSERT INTO inserted (id, value) SELECT -nextval('counter'), id FROM reference",
         "SELECT bool_and(note = id::text) FROM inserted WHERE id < 0",
+    ],
+    "volatile_subquery": [
+        "CREATE FUNCTION count_rows() RETURNS int LANGUAGE plpgsql"
+        " AS 'BEGIN RETURN (SELECT count(*) FROM inserted WHERE id < 0); END'",
+        "INSERT INTO inserted (id, value, note) VALUES "
+        + ", ".join(f"({-1 - index}, {KEYS[index]}, (SELECT count_rows()::text))" for index in range(100)),
+        "SELECT bool_and(note::int = -1 - id) FROM inserted WHERE id < 0",
+    ],
+    "error_of_later_inserted_row": [
+        handle_unique_violation(f"SELECT {DUPLICATE_ID}, id + 0 / (id - {KEYS[101]}) FROM reference"),
+        "SELECT count(*) = 0 FROM inserted WHERE id < 0",
+    ],
+    "sequence_after_failed_insertion": [
+        handle_unique_violation(f"SELECT {DUPLICATE_ID}, id + 0 * nextval('counter') FROM reference"),
+        "SELECT currval('counter') = 101",
+    ],
+    "error_of_later_outer_row": [
+        f"""DO $$ BEGIN PERFORM sqrt(CASE value WHEN {KEYS[99]} THEN -1 ELSE value END) FROM {FAILING_ROWS} {JOIN_ITEM};
+            EXCEPTION WHEN invalid_argument_for_power_function THEN PERFORM nextval('counter'); END $$""",
+        "SELECT currval('counter') = 1",
     ],
 }
 
