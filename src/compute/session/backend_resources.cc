@@ -9,14 +9,9 @@
 #include "compute/session/stored_session.h"
 
 extern "C" {
-#include "access/genam.h"
-#include "access/table.h"
-#include "catalog/pg_depend.h"
-#include "catalog/pg_namespace_d.h"
 #include "replication/origin.h"
 #include "replication/slot.h"
 #include "storage/proc.h"
-#include "utils/fmgroids.h"
 }
 
 namespace baton::compute::session {
@@ -38,22 +33,10 @@ bool may_temporary_schema_be_empty = false;
 bool has_advisory_locks = false;
 
 void handle_transaction_event(XactEvent event, void* /*argument*/) {
-  if (event != XACT_EVENT_COMMIT || !OidIsValid(MyProc->tempNamespaceId)) return;
+  if ((event != XACT_EVENT_COMMIT && event != XACT_EVENT_PREPARE) || !OidIsValid(MyProc->tempNamespaceId))
+    return;
   if (is_temporary_schema_kept && !TransactionIdIsValid(GetTopTransactionIdIfAny())) return;
   has_temporary_objects = may_temporary_schema_be_empty = true;
-}
-
-bool is_schema_empty(Oid schema) {
-  ScanKeyData keys[2];
-  ScanKeyInit(&keys[0], Anum_pg_depend_refclassid, BTEqualStrategyNumber, F_OIDEQ,
-              ObjectIdGetDatum(NamespaceRelationId));
-  ScanKeyInit(&keys[1], Anum_pg_depend_refobjid, BTEqualStrategyNumber, F_OIDEQ, ObjectIdGetDatum(schema));
-  Relation dependencies = table_open(DependRelationId, AccessShareLock);
-  SysScanDesc scan = systable_beginscan(dependencies, DependReferenceIndexId, true, nullptr, 2, keys);
-  const bool is_empty = systable_getnext(scan) == nullptr;
-  systable_endscan(scan);
-  table_close(dependencies, AccessShareLock);
-  return is_empty;
 }
 
 /// Returns false after an error, which must not reach the client: its transaction has committed.
@@ -67,7 +50,7 @@ bool try_check_schema_empty(Oid schema, bool* is_empty) {
   PG_TRY();
   {
     HOLD_INTERRUPTS();
-    run_in_transaction([&] { *is_empty = is_schema_empty(schema); });
+    run_in_transaction([&] { *is_empty = IsNamespaceEmpty(schema); });
   }
   PG_CATCH();
   {

@@ -107,7 +107,11 @@ uint64 hash_environment() {
   static std::vector<Oid> schemas;
   schemas.resize(fetch_search_path_array(nullptr, 0));
   fetch_search_path_array(schemas.data(), static_cast<int>(schemas.size()));
-  return absl::HashOf(GetUserId(), schemas, hash_plan_settings()) | 1;
+  Oid user_id = InvalidOid;
+  // A foreign key's action is exempt from FORCE ROW LEVEL SECURITY.
+  int security_context = 0;
+  GetUserIdAndSecContext(&user_id, &security_context);
+  return absl::HashOf(user_id, security_context, schemas, hash_plan_settings()) | 1;
 }
 
 void add_private_entry(Oid relation) {

@@ -63,3 +63,18 @@ def test_empty_temporary_schemas_do_not_exhaust_the_pool(shared_cluster):
             session = clients.enter_context(contextlib.closing(ProtocolClient(url)))
             rows = session.query("CREATE TEMP TABLE scratch () ON COMMIT DROP; SELECT (current_schemas(true))[1]")
             assert rows[0][0].startswith("pg_temp_")
+
+
+def test_prepared_transaction_does_not_lock_the_temporary_schema_of_its_backend(shared_cluster):
+    shared_cluster.create_tenant("prepared", settings={"max_prepared_transactions": 4, "shared_buffers": "16MB"})
+    url = shared_cluster.get_url("prepared")
+    with contextlib.ExitStack() as clients:
+        coordinator, *sessions = [clients.enter_context(contextlib.closing(ProtocolClient(url))) for _ in range(7)]
+        coordinator.query("CREATE TEMP TABLE scratch () ON COMMIT DROP")
+        messages = coordinator.execute("BEGIN; SELECT pg_my_temp_schema(); PREPARE TRANSACTION 'transfer'")
+        # A backend that must create its schema refuses.
+        assert messages[-2] == ("C", b"PREPARE TRANSACTION\0") or messages[-2][:3] == ("E", "ERROR", "0A000")
+
+        # Each session keeps its backend, so they use all that exist.
+        for session in sessions:
+            session.query("SET lock_timeout = '10s'; CREATE TEMP TABLE report ()")
