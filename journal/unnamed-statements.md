@@ -18,3 +18,5 @@ The parser's notices, such as that about a truncated identifier, would be missin
 Statements with subqueries, row-level security or several partitions reuse only their analysis.
 
 The ORM case gained 11% in the median, with overlapping ranges ([figures](page-stamps.md#results)).
+
+**Later change.** The reuse of plans was [removed](bugs/reused-unnamed-plans.md), because it changed locks, errors and notices. Only the analysis is reused.

@@ -6,7 +6,8 @@
 #include <string>
 
 #include "common/bytes.h"
-#include "compute/session/single_row_plans.h"
+
+#include "compute/postgres_api.h"
 
 extern "C" {
 #include "access/xact.h"
@@ -22,53 +23,30 @@ extern "C" {
 namespace baton::compute::session {
 namespace {
 
-/// Of the analyzed statements. Their plans are smaller.
 constexpr size_t kMaxCacheBytes = 2 << 20;
 constexpr size_t kMaxStatementBytes = kMaxCacheBytes / 8;
 constexpr size_t kMaxTextBytes = 8192;
 constexpr size_t kMaxKeyHashCount = 1024;
-/// A generic plan may be built in vain, so a rare statement gets none.
-constexpr uint64_t kMinReuseCountForPlan = 3;
-
-struct CachedStatement {
-  CachedPlanSource* source;
-  bool may_reuse_plan;
-  /// The CachedPlan::generation of the last plan that passed is_single_row_plan.
-  int checked_generation = 0;
-  uint64_t reuse_count = 0;
-};
 
 /// By environment, parameter types and text.
-absl::flat_hash_map<std::string, CachedStatement> statements;
+absl::flat_hash_map<std::string, CachedPlanSource*> statements;
 size_t cache_bytes = 0;
 /// InvalidationCount before the analysis of any of `statements`.
 uint64_t cache_invalidation_count = 0;
 /// A statement enters the cache at its second analysis, so texts with inlined values evict nothing.
 absl::flat_hash_set<size_t> analyzed_key_hashes;
-/// The entry of unnamed_stmt_psrc, if it has one. `statements` changes only while this is null.
-CachedStatement* current_statement = nullptr;
+/// Equals unnamed_stmt_psrc if `statements` owns that. `statements` changes only while this is null.
+CachedPlanSource* current_statement = nullptr;
 
 /// Of the last Parse message of the unnamed statement, or empty if its statement cannot be cached.
 std::string current_key;
 uint64_t initial_report_count = 0;
 reanalysis_hook_type previous_reanalysis_hook = nullptr;
 
-Query& get_query(const CachedPlanSource& source) { return *linitial_node(Query, source.query_list); }
-
 void clear_cache() {
-  for (const auto& [key, statement] : statements) DropCachedPlan(statement.source);
+  for (const auto& [key, source] : statements) DropCachedPlan(source);
   statements.clear();
   cache_bytes = 0;
-}
-
-/// Returns false once the statement is known to have no single-row plan.
-bool check_generic_plan(CachedStatement& statement) {
-  const CachedPlan* plan = statement.source->gplan;
-  if (statement.may_reuse_plan && plan != nullptr && plan->generation != statement.checked_generation) {
-    statement.may_reuse_plan = is_single_row_plan(*linitial_node(PlannedStmt, plan->stmt_list));
-    statement.checked_generation = plan->generation;
-  }
-  return statement.may_reuse_plan;
 }
 
 /// Takes the snapshot and the locks that an analysis would. Returns false if the catalog changed meanwhile.
@@ -83,19 +61,16 @@ bool lock_statement(const CachedPlanSource& source) {
   return false;
 }
 
-void adopt_statement(CachedStatement& statement) {
-  CachedPlanSource& source = *statement.source;
-  if (!check_generic_plan(statement) && source.gplan != nullptr)
-    ReleaseCachedPlan(std::exchange(source.gplan, nullptr), nullptr);
+/// Leaves no trace of earlier plans, so that Bind plans the statement as after a new analysis.
+void adopt_statement(CachedPlanSource& source) {
+  if (source.gplan != nullptr) ReleaseCachedPlan(std::exchange(source.gplan, nullptr), nullptr);
   source.stamp.owner_id = CacheOwnerId;
   source.literals = {};
   source.generic_cost = -1;
   source.total_custom_cost = 0;
   source.num_custom_plans = source.num_generic_plans = 0;
   unnamed_statement_hook(&source);
-  ++statement.reuse_count;
-  current_statement = &statement;
-  unnamed_stmt_psrc = &source;
+  unnamed_stmt_psrc = current_statement = &source;
 }
 
 bool reuse_statement(const char* text, const Oid* types, int type_count) {
@@ -113,21 +88,22 @@ bool reuse_statement(const char* text, const Oid* types, int type_count) {
 
   const auto found = statements.find(current_key);
   if (found == statements.end()) return false;
-  const CachedPlanSource& source = *found->second.source;
+  CachedPlanSource& source = *found->second;
   if (!source.is_valid) {
     clear_cache();
     return false;
   }
   // A later Bind may have planned the statement in another environment, or with a session's own values.
   if (source.stamp.environment_hash != environment_hash || !lock_statement(source)) return false;
-  adopt_statement(found->second);
+  adopt_statement(source);
   return true;
 }
 
 /// Returns whether the analysis that has just finished depended only on `current_key` and the catalog, and
 /// had no effect but its locks.
 bool is_analysis_repeatable(const CachedPlanSource& source) {
-  return list_length(source.query_list) == 1 && get_query(source).commandType != CMD_UTILITY &&
+  return list_length(source.query_list) == 1 &&
+         linitial_node(Query, source.query_list)->commandType != CMD_UTILITY &&
          source.stamp.environment_hash != 0 && source.literals.first_record_bytes == 0 &&
          initial_report_count == ReportCount && cache_invalidation_count == InvalidationCount;
 }
@@ -139,21 +115,15 @@ void add_statement(CachedPlanSource* source) {
   const size_t size_bytes = MemoryContextMemAllocated(source->context, /*recurse=*/true);
   if (size_bytes > kMaxStatementBytes) return;
   if (cache_bytes + size_bytes > kMaxCacheBytes) clear_cache();
-  const CachedStatement statement = {.source = source, .may_reuse_plan = is_simple_query(get_query(*source))};
   cache_bytes += size_bytes;
-  current_statement = &statements.emplace(current_key, statement).first->second;
-}
-
-bool prefers_generic_plan(CachedPlanSource* source, ParamListInfo parameters) {
-  return current_statement != nullptr && current_statement->source == source &&
-         current_statement->reuse_count >= kMinReuseCountForPlan && check_generic_plan(*current_statement) &&
-         check_constant_folding(get_query(*source), parameters);
+  statements.emplace(current_key, source);
+  current_statement = source;
 }
 
 /// A statement that a Bind analyzes again becomes the session's own.
 List* analyze_again(CachedPlanSource* source, RawStmt* statement, QueryEnvironment* environment,
                     bool was_owned) {
-  if (current_statement != nullptr && current_statement->source == source) {
+  if (current_statement == source) {
     current_statement = nullptr;
     statements.erase(current_key);
   }
@@ -162,8 +132,7 @@ List* analyze_again(CachedPlanSource* source, RawStmt* statement, QueryEnvironme
 
 constexpr StatementReuseHooks kHooks = {.reuse_statement = reuse_statement,
                                         .add_statement = add_statement,
-                                        .release_statement = release_unnamed_statement,
-                                        .prefers_generic_plan = prefers_generic_plan};
+                                        .release_statement = release_unnamed_statement};
 
 }  // namespace
 

@@ -1,4 +1,4 @@
-"""A repeated unnamed statement is not analyzed and planned again, and behaves as if it were."""
+"""A repeated unnamed statement is not analyzed again, and behaves as if it were."""
 
 import contextlib
 import random
@@ -11,7 +11,7 @@ from support.plain_postgres import run_plain_postgres
 from support.protocol_client import SYNC, encode_describe, encode_execution, encode_parse, encode_statement
 from support.session_pair import SessionPair
 
-# Enough for the cache to keep both the analysis and the plan.
+# Enough for the cache to keep the analysis, and for PostgreSQL to consider a generic plan.
 REPETITION_COUNT = 8
 CREATE_TABLE = """
 CREATE TABLE {0}.account (id int PRIMARY KEY, name varchar(3), balance int) WITH (autovacuum_enabled = off);
@@ -20,6 +20,9 @@ INSERT INTO {0}.account SELECT id, left('{0}', 3), 0 FROM generate_series(1, 100
 CREATE_SCHEMA = f"""
 CREATE SCHEMA other; {CREATE_TABLE.format("public")} {CREATE_TABLE.format("other")}
 CREATE TABLE event (id int);
+CREATE TABLE scan (id int PRIMARY KEY) PARTITION BY LIST (id);
+CREATE TABLE scan_1 PARTITION OF scan FOR VALUES IN (1);
+CREATE TABLE scan_2 PARTITION OF scan FOR VALUES IN (2);
 CREATE ROLE visitor;
 CREATE TABLE secret AS SELECT 1 AS id; ALTER TABLE secret ENABLE ROW LEVEL SECURITY;
 GRANT SELECT ON account, secret TO visitor;
@@ -109,20 +112,40 @@ def test_repeated_parse_takes_its_locks_and_its_snapshot(session):
 
 
 @pytest.mark.parametrize(
-    "text, parameters, expected_steps",
+    "text, parameters",
     [
-        ("SELECT * FROM account WHERE id = $1 LIMIT 21 FOR UPDATE", ["1"], []),
-        ("UPDATE account SET name = $1 WHERE id = $2", ["a", "1"], []),
-        ("INSERT INTO event VALUES ($1) RETURNING id", ["1"], []),
-        ("SELECT * FROM account WHERE id > $1", ["999"], ["plan:"]),
-        ("SELECT * FROM account WHERE name = $1", ["a"], ["plan:"]),
-        ("SELECT * FROM event", [], ["plan:"]),
+        ("SELECT * FROM scan WHERE id = $1", ["1"]),
+        ("SELECT * FROM event FULL JOIN event other ON $1", ["true"]),
+        ("SELECT plainto_tsquery($1::regconfig, $2::text)", ["english", "the"]),
+        ("SELECT id FROM account WHERE id = $1 AND name = lower(trim($2::text)) AND id / balance > 1", ["7", "x"]),
     ],
 )
-def test_only_single_row_plans_are_reused(session, text, parameters, expected_steps):
+def test_every_execution_has_the_messages_and_locks_of_plain_postgresql(session, text, parameters):
+    for _ in range(REPETITION_COUNT):
+        session.query("ROLLBACK TO initial; SET client_min_messages = notice")
+        session.query(encode_statement(text, *parameters) + SYNC)
+        session.query(
+            """SELECT relation::regclass::text, mode FROM pg_locks
+               WHERE pid = pg_backend_pid() AND relation >= 16384 ORDER BY 1, 2"""
+        )
+
+
+@pytest.mark.parametrize(
+    "text, parameters",
+    [
+        ("SELECT * FROM account WHERE id = $1 LIMIT 21 FOR UPDATE", ["1"]),
+        ("UPDATE account SET name = $1 WHERE id = $2", ["a", "1"]),
+        ("INSERT INTO event VALUES ($1) RETURNING id", ["1"]),
+        ("SELECT * FROM account WHERE id > $1", ["999"]),
+        ("SELECT * FROM account WHERE name = $1", ["a"]),
+        ("SELECT * FROM account WHERE id = 1", []),
+        ("SELECT * FROM event", []),
+    ],
+)
+def test_only_the_analysis_is_reused(session, text, parameters):
     session.query("SET debug_print_plan = on; SET client_min_messages = log")
     for _ in range(REPETITION_COUNT):
         session.pooled.query(encode_statement(text, *parameters) + SYNC)
     session.pooled.execute("SET debug_print_parse = on")
     messages = session.pooled.execute(encode_statement(text, *parameters) + SYNC)
-    assert [message[3] for message in messages if message[0] == "N"] == expected_steps
+    assert [message[3] for message in messages if message[0] == "N"] == ["plan:"]
