@@ -13,8 +13,8 @@ extern "C" {
 namespace baton::compute::session {
 namespace {
 
-/// Low enough that a rejected value is neither an error nor a message to the client.
-constexpr int kSilentLevel = DEBUG5;
+/// Below every value of client_min_messages, so that a rejected value causes no message.
+constexpr int kSilentLevel = DEBUG5 - 1;
 
 struct NameLess {
   using is_transparent = void;
@@ -33,6 +33,24 @@ config_generic* find_setting(const char* name, bool create_placeholder) {
 bool set_value(config_generic* setting, const SettingValue& value, GucContext context) {
   return set_config_with_handle(setting->name, setting, value.text, context, value.source, value.setter,
                                 GUC_ACTION_SET, /*changeVal=*/true, kSilentLevel, /*is_reload=*/true) != 0;
+}
+
+/// Sets a value that PostgreSQL has accepted before, without the steps that could change or reject it now.
+bool set_stored_value(config_generic* setting, const SettingValue& value) {
+  // A name is truncated before its check hook escapes it, so the stored text can be longer than the limit.
+  const int name_flag = setting->flags & GUC_IS_NAME;
+  setting->flags &= ~name_flag;
+  // The check of a Boolean can compare it with settings that still have the previous session's values. It is
+  // needed only if it computes `extra`.
+  auto* boolean = setting->vartype == PGC_BOOL && setting->extra == nullptr
+                      ? reinterpret_cast<config_bool*>(setting)
+                      : nullptr;
+  const GucBoolCheckHook check_hook =
+      boolean != nullptr ? std::exchange(boolean->check_hook, nullptr) : nullptr;
+  const bool is_accepted = set_value(setting, value, setting->context);
+  if (boolean != nullptr) boolean->check_hook = check_hook;
+  setting->flags |= name_flag;
+  return is_accepted;
 }
 
 /// A session keeps its role after that is renamed, revoked or dropped. PostgreSQL's parallel workers
@@ -58,8 +76,7 @@ bool restore_value(config_generic* setting, const SettingValue& value) {
   }
   const bool names_role =
       value.text != nullptr && (is_role_setting(setting) || is_authorization_setting(setting));
-  if (!(names_role ? set_role_value(setting, value) : set_value(setting, value, setting->context)))
-    return false;
+  if (!(names_role ? set_role_value(setting, value) : set_stored_value(setting, value))) return false;
   setting->scontext = value.context;
   if (value.source <= PGC_S_OVERRIDE) setting->reset_scontext = value.context;
   return true;
@@ -80,12 +97,14 @@ void reset_current_value(config_generic* setting) {
 void restore_server_default(config_generic* setting) {
   // Every session of this backend has the same login role.
   if (is_authorization_setting(setting)) return reset_current_value(setting);
-  SettingValue value = {.setter = BOOTSTRAP_SUPERUSERID};
+  // Nothing may have changed the setting since its library was loaded.
+  save_server_default(setting);
   if (const auto saved = server_defaults.find(setting->name); saved != server_defaults.end()) {
     EntryReader reader(saved->second);
-    value = read_setting_value(reader);
+    if (restore_reset_value(setting, read_setting_value(reader))) return;
   }
-  if (!restore_reset_value(setting, value)) {
+  // A library ignores an invalid default that was saved from its placeholder.
+  if (!restore_reset_value(setting, {.setter = BOOTSTRAP_SUPERUSERID})) {
     ereport(FATAL, errmsg("cannot restore the default of parameter \"%s\"", setting->name));
   }
 }
