@@ -1,5 +1,6 @@
 #include "compute/log/outside_effects.h"
 
+#include "compute/log/builtin_calls.h"
 #include "compute/log/function_properties.h"
 #include "compute/log/remote_commits.h"
 #include "compute/log/reply_dependency.h"
@@ -11,12 +12,12 @@
 extern "C" {
 #include "access/commit_hook.h"
 #include "access/xact.h"
-#include "access/xlog.h"
 #include "catalog/objectaccess.h"
 #include "foreign/fdwapi.h"
 #include "storage/proc.h"
 #include "tcop/utility.h"
 #include "utils/fmgroids.h"
+#include "utils/session_hooks.h"
 }
 
 namespace baton::compute {
@@ -71,38 +72,42 @@ void handle_function_event(FmgrHookEventType event, FmgrInfo* function, Datum* a
   if (previous_function_hook != nullptr) previous_function_hook(event, function, argument);
 }
 
-/// These changes take effect without a commit. A repeated request would skip the changes that the first
-/// attempt has consumed.
-bool changes_replication_state(Oid function_id) {
-  switch (function_id) {
-    case F_PG_COPY_LOGICAL_REPLICATION_SLOT_NAME_NAME:
-    case F_PG_COPY_LOGICAL_REPLICATION_SLOT_NAME_NAME_BOOL:
-    case F_PG_COPY_LOGICAL_REPLICATION_SLOT_NAME_NAME_BOOL_NAME:
-    case F_PG_CREATE_LOGICAL_REPLICATION_SLOT:
-    case F_PG_DROP_REPLICATION_SLOT:
-    case F_PG_LOGICAL_SLOT_GET_BINARY_CHANGES:
-    case F_PG_LOGICAL_SLOT_GET_CHANGES:
-    case F_PG_REPLICATION_ORIGIN_ADVANCE:
-    case F_PG_REPLICATION_SLOT_ADVANCE:
-      return XLogLogicalInfoActive();
-    default:
-      return false;
-  }
+/// A signal waits for no commit, but cannot be sent before its record is durable.
+void prepare_signal(FunctionCallInfo call) {
+  if (DatumGetInt32(call->args[0].value) == GetSessionPid(MyProc)) return;
+  log_no_repeat_record();
+  flush_no_repeat_record();
 }
 
-/// Built-in functions bypass the function hook. A logical message stays in the WAL if its transaction aborts.
+/// Lists the built-in functions whose effect an abort does not undo. test_volatile_functions.py fails for a
+/// volatile function that is not classified.
+void watch_builtin_effects() {
+  // The WAL or a clean stop preserves these effects only together with the record that precedes them.
+  watch_builtin_calls(
+      {F_PG_CREATE_RESTORE_POINT, F_PG_LOGICAL_EMIT_MESSAGE_BOOL_TEXT_BYTEA_BOOL,
+       F_PG_LOGICAL_EMIT_MESSAGE_BOOL_TEXT_TEXT_BOOL, F_PG_STAT_RESET, F_PG_STAT_RESET_REPLICATION_SLOT,
+       F_PG_STAT_RESET_SHARED, F_PG_STAT_RESET_SINGLE_FUNCTION_COUNTERS,
+       F_PG_STAT_RESET_SINGLE_TABLE_COUNTERS, F_PG_STAT_RESET_SLRU, F_PG_STAT_RESET_SUBSCRIPTION_STATS,
+       F_SETVAL_REGCLASS_INT8, F_SETVAL_REGCLASS_INT8_BOOL},
+      [](FunctionCallInfo) { log_no_repeat_record(); });
+  watch_builtin_calls({F_PG_CANCEL_BACKEND, F_PG_TERMINATE_BACKEND}, prepare_signal);
+  watch_builtin_calls({F_LO_EXPORT}, [](FunctionCallInfo) { prepare_immediate_effect(); });
+  // A repeated request would skip the changes that the first attempt has consumed.
+  watch_builtin_calls(
+      {F_PG_COPY_LOGICAL_REPLICATION_SLOT_NAME_NAME, F_PG_COPY_LOGICAL_REPLICATION_SLOT_NAME_NAME_BOOL,
+       F_PG_COPY_LOGICAL_REPLICATION_SLOT_NAME_NAME_BOOL_NAME, F_PG_CREATE_LOGICAL_REPLICATION_SLOT,
+       F_PG_DROP_REPLICATION_SLOT, F_PG_LOGICAL_SLOT_GET_BINARY_CHANGES, F_PG_LOGICAL_SLOT_GET_CHANGES,
+       F_PG_REPLICATION_ORIGIN_ADVANCE, F_PG_REPLICATION_ORIGIN_DROP, F_PG_REPLICATION_SLOT_ADVANCE},
+      [](FunctionCallInfo) { prepare_outside_effect(); });
+  watch_builtin_calls({F_PG_REPLICATION_SLOT_ADVANCE},
+                      [](FunctionCallInfo) { deferred_effect_transaction_id = MyProc->vxid.lxid; });
+}
+
 void handle_object_access(ObjectAccessType access, Oid class_id, Oid object_id, int subobject_id,
                           void* argument) {
   if (previous_access_hook != nullptr)
     previous_access_hook(access, class_id, object_id, subobject_id, argument);
   if (access == OAT_FUNCTION_EXECUTE && object_id == F_PG_NOTIFY) has_notification = true;
-  if (access == OAT_FUNCTION_EXECUTE && object_id == F_PG_REPLICATION_SLOT_ADVANCE)
-    deferred_effect_transaction_id = MyProc->vxid.lxid;
-  if (access == OAT_FUNCTION_EXECUTE && changes_replication_state(object_id)) prepare_outside_effect();
-  if (access == OAT_FUNCTION_EXECUTE && (object_id == F_PG_LOGICAL_EMIT_MESSAGE_BOOL_TEXT_TEXT_BOOL ||
-                                         object_id == F_PG_LOGICAL_EMIT_MESSAGE_BOOL_TEXT_BYTEA_BOOL)) {
-    log_no_repeat_record();
-  }
 }
 
 bool can_act_outside(const Node* statement) {
@@ -139,6 +144,7 @@ void init_outside_effects() {
   previous_access_hook = std::exchange(object_access_hook, handle_object_access);
   fdw_use_hook = handle_wrapper_use;
   before_commit_callbacks_hook = begin_commit;
+  watch_builtin_effects();
   init_remote_commits();
   RegisterXactCallback(handle_transaction_event, nullptr);
 }

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <atomic>
 
+#include "compute/log/builtin_calls.h"
 #include "compute/log/commit_stamps.h"
 #include "compute/log/quorum_flush.h"
 #include "compute/log/request_log.h"
@@ -17,10 +18,12 @@ extern "C" {
 #include "access/xact.h"
 #include "access/xloginsert.h"
 #include "catalog/objectaccess.h"
+#include "executor/executor.h"
 #include "libpq/libpq.h"
 #include "storage/pmsignal.h"
 #include "storage/proc.h"
 #include "utils/fmgroids.h"
+#include "utils/rel.h"
 #include "utils/resowner.h"
 }
 
@@ -53,9 +56,10 @@ bool has_launched_workers = false;
 Lsn pending_lsn;
 XLogRecPtr own_commit_lsn = InvalidXLogRecPtr;
 bool is_flush_request_due = false;
-/// The current transaction calls a function that returns a WAL position which may not be flushed.
+/// The current transaction reads a WAL position or the state of a sequence, which may not be flushed.
 bool reports_insert_position = false;
 object_access_hook_type previous_access_hook = nullptr;
+ExecutorStart_hook_type previous_executor_hook = nullptr;
 
 /// Returns the end of the unflushed commits at or below `lsn`, or 0 if there are none.
 Lsn find_unflushed_end(XLogRecPtr lsn) {
@@ -153,10 +157,6 @@ void detect_position_function(ObjectAccessType access, Oid class_id, Oid object_
     previous_access_hook(access, class_id, object_id, subobject_id, argument);
   if (access != OAT_FUNCTION_EXECUTE) return;
   switch (object_id) {
-    // A commit can be visible or acknowledged before this compute has learned that it is flushed.
-    case F_PG_CURRENT_WAL_FLUSH_LSN:
-    case F_PG_CURRENT_WAL_LSN:
-      return XLogFlush(get_latest_commit_lsn().value);
     // If a crash discarded such a position, `--at` would take it for later WAL, or that of a replaced
     // timeline.
     case F_PG_CREATE_RESTORE_POINT:
@@ -164,11 +164,19 @@ void detect_position_function(ObjectAccessType access, Oid class_id, Oid object_
     case F_PG_LOG_STANDBY_SNAPSHOT:
     case F_PG_LOGICAL_EMIT_MESSAGE_BOOL_TEXT_BYTEA_BOOL:
     case F_PG_LOGICAL_EMIT_MESSAGE_BOOL_TEXT_TEXT_BOOL:
+    case F_PG_SEQUENCE_LAST_VALUE:
       reports_insert_position = true;
       return;
     default:
       return;
   }
+}
+
+/// A cursor can read the sequence's page at any later time in its transaction.
+void detect_sequence_scan(QueryDesc* query, int flags) {
+  (previous_executor_hook != nullptr ? previous_executor_hook : standard_ExecutorStart)(query, flags);
+  for (Relation relation : std::span(query->estate->es_relations, query->estate->es_range_table_size))
+    reports_insert_position |= relation != nullptr && relation->rd_rel->relkind == RELKIND_SEQUENCE;
 }
 
 void prepare_send() {
@@ -206,6 +214,10 @@ void init_reply_dependency() {
   early_release_hooks = &kHooks;
   pq_send_hook = prepare_send;
   previous_access_hook = std::exchange(object_access_hook, detect_position_function);
+  previous_executor_hook = std::exchange(ExecutorStart_hook, detect_sequence_scan);
+  // A commit can be visible or acknowledged before this compute has learned that it is flushed.
+  watch_builtin_calls({F_PG_CURRENT_WAL_FLUSH_LSN, F_PG_CURRENT_WAL_LSN},
+                      [](FunctionCallInfo) { XLogFlush(get_latest_commit_lsn().value); });
   RegisterResourceReleaseCallback(request_commit_flush, nullptr);
 }
 

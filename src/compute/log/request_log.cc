@@ -11,6 +11,7 @@
 #include "common/lost_transaction.h"
 #include "compute/log/reply_dependency.h"
 #include "compute/session/session_state.h"
+#include "compute/shared_memory.h"
 #include "compute/sql/lost_transaction.h"
 #include "wal/baton_records.h"
 #include "wal/request_record.h"
@@ -18,6 +19,7 @@
 #include "compute/postgres_api.h"
 
 extern "C" {
+#include "access/parallel.h"
 #include "access/xact.h"
 #include "access/xloginsert.h"
 #include "catalog/pg_control.h"
@@ -26,7 +28,9 @@ extern "C" {
 #include "replication/walsender.h"
 #include "storage/ipc.h"
 #include "storage/pmsignal.h"
+#include "storage/proc.h"
 #include "tcop/dest.h"
+#include "utils/session_hooks.h"
 }
 
 namespace baton::compute {
@@ -35,6 +39,14 @@ namespace {
 /// Absent unless this is a pooled backend.
 std::optional<RequestContext> request;
 
+struct alignas(PG_CACHE_LINE_SIZE) RequestIdentity {
+  uint64_t session_key;
+  uint64_t request_number;
+};
+
+/// By process number, for the parallel workers of each pooled backend. Null on a replica.
+RequestIdentity* request_identities = nullptr;
+
 // These buffers are reused, and no error unwinds them.
 std::string reply;
 std::string state_changes;
@@ -42,7 +54,8 @@ std::string retained_changes;
 bool has_all_retained_changes = true;
 std::string commit_trailer;
 std::string standalone_record;
-bool has_no_repeat_record = false;
+/// The end of the record that forbids the repetition of the current request, or 0.
+Lsn no_repeat_lsn;
 bool is_outside_effect_announced = false;
 /// AND CHAIN continues such a subtransaction's mode, which is no longer visible at the commit.
 bool has_committed_read_only_subtransaction = false;
@@ -98,7 +111,7 @@ bool describe_continuation(wal::RequestRecord& record) {
   if (!is_unfinished && !is_chained) return true;
   // A further outside effect of this request would have no record behind this one.
   const bool is_describable =
-      is_unfinished ? !is_chained && !has_no_repeat_record : !has_committed_read_only_subtransaction;
+      is_unfinished ? !is_chained && no_repeat_lsn == Lsn() : !has_committed_read_only_subtransaction;
   const uint8_t mode = get_transaction_mode();
   if (!is_describable || !record.state_changes) return false;
   const bool is_appended =
@@ -136,6 +149,15 @@ Lsn insert_standalone_record(const wal::RequestRecord& record) {
   return Lsn(XLogInsert(RM_XLOG_ID, XLOG_NOOP));
 }
 
+/// The leader may never call the function that its worker is about to call.
+void log_no_repeat_record_of_leader() {
+  const PGPROC* leader = MyProc->lockGroupLeader;
+  if (request_identities == nullptr || !IsPooledProc(leader)) return;
+  const auto [session_key, request_number] = request_identities[GetNumberFromPGProc(leader)];
+  no_repeat_lsn = insert_standalone_record({.session_key = session_key, .request_number = request_number});
+  flush_no_repeat_record();
+}
+
 /// Proxies relay a replication connection without a term check. A record that follows the command and reaches
 /// a quorum in this term proves the same.
 void confirm_term_of_wal_sender() {
@@ -153,6 +175,9 @@ void confirm_term_of_wal_sender() {
 }  // namespace
 
 void init_request_log() {
+  register_shared_memory(
+      "baton request identities", [] { return MaxBackends * sizeof(RequestIdentity); },
+      [](std::span<char> memory) { request_identities = reinterpret_cast<RequestIdentity*>(memory.data()); });
   pre_commit_record_hook = build_commit_trailer;
   RegisterXactCallback(watch_transaction, nullptr);
   RegisterSubXactCallback(watch_subtransaction, nullptr);
@@ -161,7 +186,10 @@ void init_request_log() {
 
 void begin_request(const RequestContext& context) {
   request = context;
-  has_no_repeat_record = is_outside_effect_announced = has_committed_read_only_subtransaction = false;
+  if (request_identities != nullptr)
+    request_identities[MyProcNumber] = {context.session_key, context.request_number};
+  no_repeat_lsn = Lsn();
+  is_outside_effect_announced = has_committed_read_only_subtransaction = false;
   retained_changes.clear();
   has_all_retained_changes = true;
   reset_reply_dependency();
@@ -176,7 +204,9 @@ void register_request_record() {
 }
 
 void log_no_repeat_record() {
-  if (!request || has_no_repeat_record) return;
+  if (no_repeat_lsn != Lsn()) return;
+  if (IsParallelWorker()) return log_no_repeat_record_of_leader();
+  if (!request) return;
   request->check_effect();
   if (RecoveryInProgress()) {
     if (request->request_number == 0 || is_outside_effect_announced) return;
@@ -189,8 +219,12 @@ void log_no_repeat_record() {
         FATAL, errcode(ERRCODE_TRANSACTION_RESOLUTION_UNKNOWN),
         errmsg("a replica was lost during this request, which may have had an effect outside the database"));
   }
-  has_no_repeat_record = true;
-  add_reply_dependency(insert_standalone_record(make_record()));
+  no_repeat_lsn = insert_standalone_record(make_record());
+  add_reply_dependency(no_repeat_lsn);
+}
+
+void flush_no_repeat_record() {
+  if (no_repeat_lsn != Lsn()) XLogFlush(no_repeat_lsn.value);
 }
 
 void log_termination_record(uint64_t session_key) {

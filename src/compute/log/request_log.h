@@ -39,6 +39,9 @@ void register_request_record();
 /// Records that the current request must not be repeated. Does not flush the record.
 void log_no_repeat_record();
 
+/// Waits until a quorum has that record, if this process has written one for the current request.
+void flush_no_repeat_record();
+
 /// Records that another session is terminated. The caller's next output waits until the record is durable.
 /// Does nothing on a replica.
 void log_termination_record(uint64_t session_key);
