@@ -15,8 +15,8 @@ ALTER TABLE invoice ENABLE ROW LEVEL SECURITY, FORCE ROW LEVEL SECURITY;
 CREATE POLICY own_rows ON invoice USING (customer = current_setting('app.customer'));
 CREATE FUNCTION select_invoices() RETURNS SETOF invoice STABLE LANGUAGE sql AS 'TABLE invoice';
 CREATE FUNCTION list_invoices() RETURNS text[] LANGUAGE plpgsql AS $$ DECLARE direct text[]; inlined text[]; BEGIN
-  direct := ARRAY(SELECT customer FROM invoice);
-  inlined := ARRAY(SELECT customer FROM select_invoices());
+  SELECT array_agg(customer) INTO direct FROM invoice;
+  SELECT array_agg(customer) INTO inlined FROM select_invoices();
   RETURN direct || inlined;
 END $$;
 CREATE TABLE route (id int PRIMARY KEY);
