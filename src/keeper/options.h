@@ -47,6 +47,10 @@ struct Options {
   /// A peer that leaves a request unanswered for this long is silent, and may be excluded.
   Duration peer_silence_timeout = 1200ms;
 
+  /// `tenant_quota_bytes` is 0 for a tenant without its own quota.
+  [[nodiscard]] uint64_t resolve_log_quota_bytes(uint64_t tenant_quota_bytes) const {
+    return tenant_quota_bytes != 0 ? tenant_quota_bytes : default_log_quota_bytes;
+  }
   [[nodiscard]] Duration get_peer_heartbeat_interval() const {
     return std::max(peer_silence_timeout * 5 / 12, 2 * kTickInterval);
   }

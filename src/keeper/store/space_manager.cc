@@ -32,8 +32,7 @@ void SpaceManager::save_progress() {
 }
 
 uint64_t SpaceManager::get_quota_limit_bytes(const Log& log) const {
-  const auto quota_bytes =
-      static_cast<double>(log.quota_bytes != 0 ? log.quota_bytes : options_.default_log_quota_bytes);
+  const auto quota_bytes = static_cast<double>(options_.resolve_log_quota_bytes(log.quota_bytes));
   const double share_bytes =
       kDiskShareFactor * static_cast<double>(store_.get_journal().get_available_bytes());
   return static_cast<uint64_t>(std::max(1.0, std::min(quota_bytes, share_bytes)));

@@ -132,8 +132,8 @@ size_t Uploader::get_rank(const Log& log, const std::string& keeper_id) const {
 }
 
 uint64_t Uploader::get_upload_bytes(const Log& log) const {
-  return log.quota_bytes == 0 ? options_.upload_bytes
-                              : std::clamp<uint64_t>(log.quota_bytes / 8, 1, options_.upload_bytes);
+  return std::clamp<uint64_t>(options_.resolve_log_quota_bytes(log.quota_bytes) / 8, 1,
+                              options_.upload_bytes);
 }
 
 bool Uploader::has_unfillable_gap(const Log& log) const {

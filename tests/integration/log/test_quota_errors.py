@@ -1,6 +1,7 @@
 """A statement that fails at an exhausted log quota has no effect."""
 
 import contextlib
+import re
 
 import pytest
 from psycopg import errors
@@ -8,7 +9,9 @@ from psycopg import errors
 from support.computes import wait_for_event
 from support.libpq_requests import read_result, send_query
 from support.quota import exhaust_quota
+from support.rpc import call_node
 from support.storage import get_value
+from support.waiting import wait_until
 
 
 @pytest.fixture
@@ -82,3 +85,19 @@ def test_rejected_transactions_consume_no_change_of_a_slot(cluster, connection):
                 connection.execute(request)
 
     assert connection.execute(f"INSERT INTO audit {read}").rowcount == 100
+
+
+def test_small_default_quota_refuses_no_write_while_uploads_succeed(new_cluster):
+    def read_uploaded_bytes():
+        state = call_node(new_cluster, "keeper-1", "GetLogStateRequest", f"timeline: 0x{timeline}", "LogState")
+        return int(re.search(r"uploaded_lsn: (\d+)", state)[1])
+
+    new_cluster.start(node_options={"keeper.default_log_quota": "8MB", "keeper.upload_age": "1h"})
+    timeline = new_cluster.get_tenant()["timeline"]
+    with new_cluster.connect() as connection:
+        connection.execute("CREATE TABLE filler (payload text STORAGE PLAIN)")
+        for _ in range(20):
+            connection.execute("INSERT INTO filler SELECT repeat('x', 8000) FROM generate_series(1, 128)")
+            lsn = get_value(connection, "SELECT (pg_current_wal_lsn() - '0/0')::bigint")
+            wait_until(lambda: lsn - read_uploaded_bytes() < 3 << 20, "an upload", timeout=20)
+        assert get_value(connection, "SELECT count(*) FROM filler") == 20 * 128
