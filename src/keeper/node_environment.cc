@@ -6,6 +6,7 @@
 #include "common/crypto.h"
 #include "keeper/store/uploader.h"
 #include "node/bucket_probe.h"
+#include "node/catalog_peers.h"
 
 namespace baton::keeper {
 namespace {
@@ -94,18 +95,20 @@ void NodeEnvironment::poll_peer(const proto::NodeAddress& peer, proto::PollPeerR
                                 Duration timeout, ReplyHandler<proto::PollPeerReply> handler) {
   auto handle_reply = [handler = std::move(handler)](const auto& reply, std::string_view) { handler(reply); };
   spawn(node_.executor,
-        call_peer<proto::PollPeerReply>(node_.client.get(), peer.address(), std::move(request), timeout,
-                                        std::move(handle_reply)));
+        call_peer<proto::PollPeerReply>(node_.client.get(), node::find_current_address(node_, peer),
+                                        std::move(request), timeout, std::move(handle_reply)));
 }
 
 void NodeEnvironment::fetch_wal(const proto::NodeAddress& peer, proto::FetchWalRequest request,
                                 Duration timeout, PayloadReplyHandler<proto::FetchWalReply> handler) {
-  spawn(node_.executor, call_peer<proto::FetchWalReply>(node_.client.get(), peer.address(),
-                                                        std::move(request), timeout, std::move(handler)));
+  spawn(node_.executor,
+        call_peer<proto::FetchWalReply>(node_.client.get(), node::find_current_address(node_, peer),
+                                        std::move(request), timeout, std::move(handler)));
 }
 
 void NodeEnvironment::send_upload_progress(const proto::NodeAddress& peer, proto::UploadProgress progress) {
-  spawn(node_.executor, notify_peer(node_.client.get(), peer.address(), std::move(progress)));
+  spawn(node_.executor,
+        notify_peer(node_.client.get(), node::find_current_address(node_, peer), std::move(progress)));
 }
 
 void NodeEnvironment::report_fatal_error(const Status& error) {

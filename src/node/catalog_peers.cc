@@ -53,6 +53,11 @@ Task<StatusOr<proto::CatalogSnapshot>> fetch_cached_catalog(rpc::Client* client,
   co_return newest;
 }
 
+std::string find_current_address(const Node& node, const proto::NodeAddress& peer) {
+  const catalog::NodePtr record = node.catalog->find_node(peer.id());
+  return record ? record->node().address() : peer.address();
+}
+
 Task<> adopt_later_catalog(Node* node) {
   catalog::CatalogCache& catalog = *node->catalog;
   if (catalog.is_current()) co_return;

@@ -46,11 +46,23 @@ Status synchronize_level(const Node& node) {
   return adopt_level(node, catalog::restore_feature_level(*node.etcd, get_cluster_feature_level()));
 }
 
-Status try_register(const Node& node) {
+/// Returns the revision of the node's record.
+StatusOr<int64_t> try_register(const Node& node) {
   // A program that is refused leaves no record.
   RETURN_IF_ERROR(synchronize_level(node));
   RETURN_IF_ERROR(catalog::register_node(*node.etcd, node.record));
-  return synchronize_level(node);
+  RETURN_IF_ERROR(synchronize_level(node));
+  ASSIGN_OR_RETURN(const auto entry, node.etcd->get(catalog::get_node_key(node.get_id())));
+  return entry ? entry->revision : 0;
+}
+
+/// Registers again if etcd has returned to a copy from before `revision`. A later record is that of a
+/// successor with this id, and stays.
+Status restore_registration(const Node& node, int64_t& revision) {
+  ASSIGN_OR_RETURN(const auto entry, node.etcd->get(catalog::get_node_key(node.get_id())));
+  if (entry && entry->revision >= revision) return OkStatus();
+  ASSIGN_OR_RETURN(revision, try_register(node));
+  return OkStatus();
 }
 
 /// Returns the lowest and the highest level of the nodes in the cached catalog, including this one.
@@ -76,9 +88,17 @@ Status claim_data_directory(const Node& node) {
 }
 
 Task<> maintain_registration(Node* node) {
+  int64_t revision = INT64_MAX;
+  uint64_t checked_session = 0;
+  const auto check_registration = [&]() -> Task<Status> {
+    const uint64_t session = node->catalog->get_session();
+    CO_RETURN_IF_ERROR(co_await run_blocking(node->blocking_executor,
+                                             [&] { return restore_registration(*node, revision); }));
+    checked_session = session;
+    co_return OkStatus();
+  };
   for (int attempt = 1;; ++attempt) {
-    const Status status =
-        co_await run_blocking(node->blocking_executor, [node] { return try_register(*node); });
+    const Status status = co_await check_registration();
     if (status.ok()) break;
     if (attempt == kReportedAttempt) spdlog::warn("not registered in the catalog yet: {}", status);
     co_await sleep_for(get_retry_delay(attempt));
@@ -89,6 +109,7 @@ Task<> maintain_registration(Node* node) {
       may_be_lost = true;
       continue;
     }
+    if (node->catalog->get_session() != checked_session) (co_await check_registration()).IgnoreError();
     const auto [min_level, max_level] = get_level_range(*node);
     if (!may_be_lost && max_level <= get_cluster_feature_level()) continue;
     const bool should_raise = node->record.role() == "controller" && min_level > get_cluster_feature_level();

@@ -269,7 +269,9 @@ class Restoration {
     request.set_timeline(timeline);
     for (const proto::NodeAddress& keeper : consensus::list_keepers(configuration)) {
       if (skipped_keeper_ids_.contains(keeper.id())) continue;
-      const auto state = co_await client_.call<proto::LogState>(keeper.address(), request, kRequestTimeout);
+      const auto record = nodes_.find(keeper.id());
+      const proto::NodeAddress& node = record == nodes_.end() ? keeper : record->second.node();
+      const auto state = co_await client_.call<proto::LogState>(node.address(), request, kRequestTimeout);
       if (state.ok() && state->status() == proto::LogState::REMOVED &&
           consensus::is_listed(state->configuration(), keeper.id())) {
         co_return true;
@@ -436,6 +438,15 @@ class Restoration {
         proto::Operation operation;
         RETURN_IF_ERROR(decode_stored_message(entry.value, operation));
         RETURN_IF_ERROR(etcd.commit_writes({{.key = entry.key}, {.key = get_operation_key(operation.id())}}));
+      }
+      // write_records stores a deletion again if the backup has it beside its tombstone.
+      std::set<uint64_t> purged_timelines;
+      for (const proto::Tombstone& tombstone : backup_.tombstones())
+        purged_timelines.insert(tombstone.timeline());
+      ASSIGN_OR_RETURN(const std::vector<proto::Deletion> deletions, catalog::read_deletions(etcd));
+      for (const proto::Deletion& deletion : deletions) {
+        if (purged_timelines.contains(deletion.tenant().timeline()))
+          RETURN_IF_ERROR(etcd.remove(catalog::get_deletion_key(deletion.tenant())));
       }
       for (const catalog::KeyValue& entry : range->entries) {
         if (older_node_keys_.contains(entry.key)) {

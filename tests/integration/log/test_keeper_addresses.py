@@ -1,6 +1,7 @@
 """Keepers restart at other addresses, including each other's."""
 
 import contextlib
+import socket
 import time
 
 import psycopg
@@ -8,6 +9,8 @@ import pytest
 
 from support.node_options import run_node_with_option
 from support.processes import kill_tree
+from support.restored_machines import wait_for_keepers
+from support.rpc import call_node
 from support.waiting import wait_until
 
 
@@ -97,3 +100,32 @@ def test_open_session_continues_after_all_keepers_have_moved(new_cluster):
             cluster.wait_until_up(node_id)
 
         assert connection.execute("INSERT INTO item VALUES (1) RETURNING id").fetchall() == [(1,)]
+
+
+def test_sealed_log_with_a_former_address_does_not_divert_the_polls_of_other_logs(cluster, start_keeper, request):
+    cluster.create_tenant("depot")
+    cluster.query("CREATE TABLE item AS SELECT 0 AS id", name="depot")
+    # Logs are polled in the order of their timelines, and the last one decided the address.
+    live_name, deleted_name = sorted(["main", "depot"], key=lambda name: cluster.get_tenant(name)["timeline"])
+    timeline = cluster.get_tenant(live_name)["timeline"]
+    # The log of a deleted tenant stays until each of its page servers has answered.
+    cluster.kill_node("pageserver-2")
+    cluster.run("tenant", "delete", deleted_name)
+    wait_until(lambda: deleted_name not in cluster.run("tenant", "list").stdout, "the end of the record")
+    host, _, port = cluster.get_node("keeper-3")["address"].rpartition(":")
+    start_keeper("keeper-3", get_unused_address(cluster, 0))
+    # Like a machine that is gone, this socket never answers.
+    request.addfinalizer(socket.create_server((host, int(port))).close)
+    wait_until(lambda: "keeper_change" in cluster.run("tenant", "events", live_name).stdout, "the new address")
+    wait_for_keepers(cluster, timeline)
+
+    cluster.kill_node("keeper-2")
+    cluster.kill_node("keeper-1")
+    cluster.start_node("keeper-1")
+    query = f"timeline: 0x{timeline}"
+    wait_until(
+        lambda: "status: ACTIVE" in call_node(cluster, "keeper-1", "GetLogStateRequest", query, "LogState"),
+        "keeper-1 to rejoin through keeper-3",
+        timeout=20,
+    )
+    assert cluster.query("INSERT INTO item VALUES (1) RETURNING id", name=live_name) == [(1,)]

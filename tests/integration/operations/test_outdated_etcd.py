@@ -1,5 +1,8 @@
 """Controllers and proxies that have no later copy of the catalog than an etcd that lost its data."""
 
+import base64
+import contextlib
+import json
 import shutil
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -8,6 +11,7 @@ import pytest
 
 from support.control_plane import call_etcd, encode_base64, list_etcd_keys, make_s3_client
 from support.items import list_items, run_sql
+from support.node_options import run_node_with_option
 from support.processes import freeze_tree, resume_processes
 from support.rpc import call_node
 from support.waiting import wait_until
@@ -115,3 +119,48 @@ def test_copy_of_etcd_is_rejected_if_only_the_backup_knows_a_later_change(cluste
     wait_until(lambda: not list_etcd_keys(cluster, "/baton/v1/catalog/identity"), "the rejection of etcd")
     assert "lost its data" in cluster.run("tenant", "set", "main", "--log-quota=2GB", check=False).stderr
     assert "Restored 2 tenants" in cluster.run("catalog", "restore").stdout
+
+
+def copy_etcd(cluster, output_directory):
+    cluster.kill_node("etcd-1")
+    shutil.copytree(cluster.directory / "data/etcd-1", output_directory)
+    cluster.start_node("etcd-1")
+    cluster.wait_until_up("etcd-1")
+
+
+def restore_etcd(cluster, input_directory):
+    cluster.kill_node("etcd-1")
+    replace_directory(cluster, "etcd-1", input_directory)
+    cluster.start_node("etcd-1")
+
+
+def test_node_registers_again_in_a_copy_of_etcd_that_has_its_former_address(cluster, tmp_path):
+    def read_stored_record():
+        with contextlib.suppress(OSError, KeyError):
+            reply = call_etcd(cluster, "kv/range", {"key": encode_base64("/baton/v1/catalog/nodes/pageserver-2")})
+            return base64.b64decode(reply["kvs"][0]["value"])
+
+    address = f"{cluster.host}:{cluster.base_port + 200}"
+    copy_etcd(cluster, tmp_path / "etcd-1")
+    with run_node_with_option(cluster, "pageserver", "pageserver-2", f"--listen={address}"):
+        wait_until(lambda: address.encode() in (read_stored_record() or b""), "the registration")
+        restore_etcd(cluster, tmp_path / "etcd-1")
+        wait_until(read_stored_record, "the start of etcd")
+        # An owner's failover meanwhile would make the nodes refuse that copy.
+        cluster.run("catalog", "restore", check=False)
+        wait_until(lambda: address.encode() in (read_stored_record() or b""), "the second registration", timeout=20)
+        cluster.wait_until_up("pageserver-2")
+
+
+def test_restoration_on_an_older_copy_revives_no_purged_tenant(cluster, tmp_path):
+    cluster.create_tenant("depot", "--no-start")
+    timeline = cluster.get_tenant("depot")["timeline"]
+    cluster.run("tenant", "delete", "depot")
+    copy_etcd(cluster, tmp_path / "etcd-1")
+    wait_until(lambda: cluster.run("tenant", "delete", "depot", "--purge", check=False).returncode == 0, "the purge")
+    wait_until(lambda: not list_etcd_keys(cluster, f"/baton/v1/deletions/{timeline}"), "the end of the purge")
+    call_node(cluster, "controller-1", "BackUpCatalogRequest", "", "Empty")
+
+    restore_etcd(cluster, tmp_path / "etcd-1")
+    wait_until(lambda: cluster.run("catalog", "restore", check=False).returncode == 0, "the restoration")
+    assert json.loads(cluster.run("tenant", "list", "--deleted", "--json").stdout) == []
