@@ -179,10 +179,9 @@ class KeeperService : public node::Service {
         [this](const Responder& responder, proto::ListWarmLogsRequest&& request, std::string_view) {
           responder.reply(cold_logs_->list_warm_logs(request));
         });
-    node_->router->add_handler<proto::ReleaseColdWalRequest>(
-        [this](const Responder& responder, proto::ReleaseColdWalRequest&& request, std::string_view) {
-          cold_logs_->release_wal(TimelineId(request.timeline()));
-          responder.reply(proto::Empty());
+    node_->router->add_async_handler<proto::ReleaseColdWalRequest>(
+        [this](const proto::ReleaseColdWalRequest& request) {
+          return release_wal(TimelineId(request.timeline()));
         });
     node_->router->add_handler<proto::CreateLogRequest>(
         [this](const Responder& responder, proto::CreateLogRequest&& request, std::string_view) {
@@ -226,6 +225,11 @@ class KeeperService : public node::Service {
             cold_logs_->add_new_log(TimelineId(state->timeline()));
           responder.reply(state);
         });
+  }
+
+  Task<StatusOr<proto::Empty>> release_wal(TimelineId timeline) {
+    CO_RETURN_IF_ERROR(co_await cold_logs_->release_wal(timeline));
+    co_return proto::Empty();
   }
 
   /// Sets the quota of a log that was created after its catalog record last changed.

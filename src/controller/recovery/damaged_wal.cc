@@ -28,27 +28,36 @@ Task<StatusOr<LogPositions>> read_positions(Cluster* cluster, NodeIds keeper_ids
 
 /// Returns the size of some intact WAL at `lsn`, or 0 if every keeper answers that it has none.
 Task<StatusOr<uint64_t>> fetch_intact_bytes(Cluster* cluster, proto::TenantRecord tenant, Lsn lsn) {
-  proto::FetchWalRequest request;
-  request.set_timeline(tenant.timeline());
-  request.set_start_lsn(lsn.value);
-  request.set_max_bytes(kMiB);
   Status error;
   for (const proto::NodeAddress& keeper : consensus::list_keepers(tenant.keepers())) {
-    StatusOr<rpc::Response<proto::FetchWalReply>> response = absl::DataLossError("not fetched");
-    // A read that finds damage makes the keeper drop that WAL, so the next one returns what precedes it.
-    for (const TimePoint deadline = Clock::now() + kRequestTimeout;
-         absl::IsDataLoss(response.status()) && Clock::now() < deadline;) {
-      response = co_await cluster->node.client->call_with_payload<proto::FetchWalReply>(
-          keeper.address(), request, kRequestTimeout);
-    }
-    if (response.ok()) co_return response->payload.size();
-    if (!absl::IsOutOfRange(response.status())) error.Update(response.status());
+    const StatusOr<uint64_t> size_bytes =
+        co_await measure_intact_wal(cluster, keeper.address(), tenant.timeline(), lsn);
+    if (size_bytes.value_or(0) > 0) co_return size_bytes;
+    error.Update(size_bytes.status());
   }
   CO_RETURN_IF_ERROR(error);
   co_return 0;
 }
 
 }  // namespace
+
+Task<StatusOr<uint64_t>> measure_intact_wal(Cluster* cluster, std::string address, uint64_t timeline,
+                                            Lsn lsn) {
+  proto::FetchWalRequest request;
+  request.set_timeline(timeline);
+  request.set_start_lsn(lsn.value);
+  request.set_max_bytes(kMiB);
+  StatusOr<rpc::Response<proto::FetchWalReply>> response = absl::DataLossError("not fetched");
+  // A read that finds damage makes the keeper drop that WAL, so the next one returns what precedes it.
+  for (const TimePoint deadline = Clock::now() + kRequestTimeout;
+       absl::IsDataLoss(response.status()) && Clock::now() < deadline;) {
+    response = co_await cluster->node.client->call_with_payload<proto::FetchWalReply>(address, request,
+                                                                                      kRequestTimeout);
+  }
+  if (absl::IsOutOfRange(response.status())) co_return 0;
+  CO_RETURN_IF_ERROR(response.status());
+  co_return response->payload.size();
+}
 
 Task<std::optional<Lsn>> find_damaged_lsn(Cluster* cluster, proto::TenantRecord tenant, Lsn lsn) {
   const NodeIds keeper_ids = list_ids(consensus::list_keepers(tenant.keepers()));

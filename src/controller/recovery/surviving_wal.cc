@@ -78,7 +78,13 @@ class WalSearch {
       CO_RETURN_IF_ERROR(co_await upload_surviving_pages(&cluster_, tenant_, &pages_));
       CO_RETURN_IF_ERROR(co_await extend_by_archive());
     }
-    if (!damaged_lsn) co_await read_keeper_states();
+    if (!damaged_lsn) {
+      const Lsn stored_lsn = result_.committed_lsn;
+      CO_RETURN_IF_ERROR(co_await read_keeper_states());
+      if (result_.fork_lsn == Lsn()) {
+        CO_ASSIGN_OR_RETURN(damaged_lsn, co_await find_missing_lsn(stored_lsn));
+      }
+    }
     if (damaged_lsn) {
       result_.committed_lsn = *damaged_lsn;
       add_source("keepers", damaged_lsn->value,
@@ -143,7 +149,7 @@ class WalSearch {
     return cluster_.node.client->call_with_payload<proto::FetchWalReply>(address, request, kRequestTimeout);
   }
 
-  Task<> read_keeper_states() {
+  Task<Status> read_keeper_states() {
     proto::GetLogStateRequest request;
     request.set_timeline(tenant_.timeline());
     const Lsn known_lsn = result_.committed_lsn;
@@ -153,8 +159,16 @@ class WalSearch {
       if (state.ok()) record_keeper_state(*state, keeper.address());
       if (!state.ok() || state->flush_lsn() <= state->start_lsn()) {
         add_source(keeper.id(), 0, state.ok() ? "has no WAL" : "unreachable");
-      } else if (Lsn(state->commit_lsn()) > known_lsn &&
-                 !(co_await fetch_wal(keeper.address(), known_lsn)).ok()) {
+        continue;
+      }
+      bool lacks_next_wal = false;
+      if (Lsn(state->commit_lsn()) > known_lsn) {
+        CO_ASSIGN_OR_RETURN(
+            const uint64_t size_bytes,
+            co_await measure_intact_wal(&cluster_, keeper.address(), tenant_.timeline(), known_lsn));
+        lacks_next_wal = size_bytes == 0;
+      }
+      if (lacks_next_wal) {
         add_source(keeper.id(), state->flush_lsn(), fmt::format("unusable: lacks the WAL at {}", known_lsn));
       } else {
         add_source(
@@ -167,6 +181,28 @@ class WalSearch {
         add_donor_candidate(*state, keeper.address());
       }
     }
+    co_return OkStatus();
+  }
+
+  /// Reads the committed WAL from `lsn` up to committed_lsn, and returns the first position that is intact
+  /// neither on a keeper nor in object storage. A keeper's positions show no damage that it has not read yet.
+  Task<StatusOr<std::optional<Lsn>>> find_missing_lsn(Lsn lsn) {
+    const log_client::WalArchive archive(cluster_.node.object_store, TimelineId(tenant_.timeline()));
+    while (lsn < result_.committed_lsn) {
+      const Lsn previous_lsn = lsn;
+      for (const auto& [address, state] : states_by_address_) {
+        if (Lsn(state.commit_lsn()) <= lsn) continue;
+        CO_ASSIGN_OR_RETURN(const uint64_t size_bytes,
+                            co_await measure_intact_wal(&cluster_, address, tenant_.timeline(), lsn));
+        lsn = std::min(lsn + size_bytes, Lsn(state.commit_lsn()));
+      }
+      if (lsn > previous_lsn) continue;
+      // A keeper may have uploaded and trimmed that WAL meanwhile.
+      CO_ASSIGN_OR_RETURN(lsn, co_await run_blocking(cluster_.node.blocking_executor,
+                                                     [&] { return archive.find_intact_end(previous_lsn); }));
+      if (lsn == previous_lsn) co_return lsn;
+    }
+    co_return std::nullopt;
   }
 
   void add_donor_candidate(const proto::LogState& state, const std::string& address) {

@@ -43,10 +43,12 @@ Task<Status> forget_replaced_pageservers(Cluster* cluster, proto::TenantRecord t
 }
 
 Task<> release_cold_wal(Cluster* cluster, proto::TenantRecord tenant) {
+  // Exceeds the time in which a keeper compares a cold log with the stores.
+  constexpr Duration kReleaseTimeout = 6s;
   proto::ReleaseColdWalRequest request;
   request.set_timeline(tenant.timeline());
   co_await cluster->call_live_nodes<proto::Empty>(list_ids(consensus::list_keepers(tenant.keepers())),
-                                                  request, 1s);
+                                                  request, kReleaseTimeout);
 }
 
 }  // namespace baton::controller

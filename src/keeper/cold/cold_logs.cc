@@ -2,6 +2,7 @@
 
 #include "consensus/election.h"
 #include "consensus/quorum.h"
+#include "node/catalog_peers.h"
 
 namespace baton::keeper {
 namespace {
@@ -18,6 +19,7 @@ constexpr Duration kSurveyRetryDelay = 100ms;
 constexpr Duration kBehindSurveyDelay = 10s;
 /// A process that was frozen for this long may not have noticed the end of its watch on etcd yet.
 constexpr Duration kMaxRoundGap = 3s;
+constexpr Duration kComparisonTimeout = 5s;
 constexpr Duration kMinReportedWait = 1s;
 constexpr Duration kSaveInterval = 20ms;
 constexpr size_t kMaxSurveyCount = 64;
@@ -89,8 +91,11 @@ Status ColdLogs::check_readable(const proto::ReadWalRequest& request) {
   return is_sealed || cold_logs_.at(timeline)->is_released ? check_compared(timeline) : status;
 }
 
-void ColdLogs::release_wal(TimelineId timeline) {
+Task<Status> ColdLogs::release_wal(TimelineId timeline) {
   if (const ColdLogPtr cold_log = track_log(keeper_.find_log(timeline))) cold_log->is_released = true;
+  const TimePoint deadline = Clock::now() + kComparisonTimeout;
+  while (!check_compared(timeline).ok() && Clock::now() < deadline) co_await sleep_for(kRoundInterval);
+  co_return check_compared(timeline);
 }
 
 void ColdLogs::confirm_disk() {
@@ -276,7 +281,8 @@ void ColdLogs::start_surveys() {
 }
 
 Task<> ColdLogs::query_peer(proto::NodeAddress peer, proto::ListWarmLogsRequest request) {
-  const auto list = co_await node_.client->call<proto::WarmLogList>(peer.address(), std::move(request), 2s);
+  const auto list = co_await node_.client->call<proto::WarmLogList>(node::find_current_address(node_, peer),
+                                                                    std::move(request), 2s);
   queried_peer_ids_.erase(peer.id());
   if (!list.ok()) co_return;
   for (const auto& [timeline, report] : list->logs()) {

@@ -28,7 +28,8 @@ class ColdLogs {
   Status check_compared(TimelineId timeline);
   /// Also accepts a page server's read of a log that is sealed or released.
   Status check_readable(const proto::ReadWalRequest& request);
-  void release_wal(TimelineId timeline);
+  /// Returns once such reads are accepted, or with their error after a few seconds.
+  Task<Status> release_wal(TimelineId timeline);
   /// No store has anything of a timeline that is being created.
   void add_new_log(TimelineId timeline) { mark_warm(timeline, Lsn()); }
   /// The operator's statement that the disk is no copy. It replaces the reports of silent stores.
