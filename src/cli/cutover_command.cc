@@ -119,9 +119,11 @@ Status copy_final_state(const ImportStream& stream, const WriteBlock& block, Sch
   ASSIGN_OR_RETURN(const auto table_names,
                    list_unpublished_extension_tables(stream.source_database, stream.slot_name));
   RETURN_IF_ERROR(copy_extension_tables(stream.source_database, stream.tenant_url, table_names));
+  RETURN_IF_ERROR(copy_predefined_projections(stream.source_database, stream.tenant_url));
   ASSIGN_OR_RETURN(const bool has_tokens, has_token_table(stream.source_database));
   if (has_tokens)
     RETURN_IF_ERROR(copy_tokens(stream.source_database, /*snapshot_name=*/"", stream.tenant_url));
+  RETURN_IF_ERROR(copy_missing_token_marks(stream.source_database, stream.tenant_url));
   RETURN_IF_ERROR(copy_sequences(stream, "true"));
   RETURN_IF_ERROR(adapt_jobs(stream.source_database, stream.tenant_url, role_map));
   RETURN_IF_ERROR(refresh_views(stream, settings));
@@ -241,6 +243,8 @@ Status return_to_source(const ImportStream& import_stream, const CutoverOptions&
                     "cannot use the source (to open it, run the statements that the cutover printed)"));
     RETURN_IF_ERROR(complete_source(import_stream, stream, block, options, timeout));
   }
+  ASSIGN_OR_RETURN(const bool has_tokens, mark_missing_tokens(stream));
+  if (has_tokens) fmt::print(stderr, "note: only the tenant knows the outcomes of its transaction tokens\n");
   ASSIGN_OR_RETURN(const auto table_names,
                    list_unpublished_extension_tables(stream.source_database, stream.slot_name));
   for (const std::string& name : table_names)

@@ -1,5 +1,6 @@
 #include <absl/cleanup/cleanup.h>
 #include <absl/strings/match.h>
+#include <absl/strings/str_replace.h>
 #include <absl/strings/str_split.h>
 #include <fcntl.h>
 #include <unistd.h>
@@ -201,13 +202,16 @@ Status restore_dump(const SourceDatabase& source_database, const std::string& ur
   // The expressions of other tables can read these rows. Their foreign keys exist, and need the dump's order.
   RETURN_IF_ERROR(restore_entries(load_url, lists.extension_rows, {"--section=data"}));
   RETURN_IF_ERROR(copy_extension_tables(source_database, url, dump.filtered_tables));
+  RETURN_IF_ERROR(copy_predefined_projections(source_database, url));
   RETURN_IF_ERROR(restore_entries(load_url, lists.other_entries, {jobs, "--section=data"}));
   // Jobs that attach indexes at different levels of one partitioned table can deadlock.
   ASSIGN_OR_RETURN(
       const std::string has_subpartitions,
       run_query(url, "SELECT EXISTS (SELECT FROM pg_class WHERE relkind = 'p' AND relispartition)"));
-  return restore_entries(load_url, lists.other_entries,
-                         {has_subpartitions == "t" ? "--jobs=1" : jobs, "--section=post-data"});
+  ASSIGN_OR_RETURN(const std::string memory, find_index_build_memory(source_database, url));
+  return restore_entries(
+      memory.empty() ? load_url : load_url + "%20--maintenance_work_mem%3D" + memory, lists.other_entries,
+      {has_subpartitions == "t" || !memory.empty() ? "--jobs=1" : jobs, "--section=post-data"});
 }
 
 /// An empty `snapshot_name` lets pg_dump take a snapshot.
@@ -275,14 +279,14 @@ StatusOr<RoleScripts> prepare_tenant(const ImportStream& stream, const std::stri
 /// Restores the dump while the tenant's roles have the names that they have in it.
 Status restore_with_source_names(const ImportStream& stream, const SourceSettings& settings,
                                  const RoleMap& role_map, const Dump& dump, const std::string& jobs) {
-  const std::string user_parameter = "&user=" + role_map.get_temporary_name(kAdminRole);
-  const std::string url = stream.tenant_url + user_parameter;
+  // The parameter `options` stays last.
+  const std::string url = absl::StrReplaceAll(
+      stream.tenant_url, {{"?options=", "?user=" + role_map.get_temporary_name(kAdminRole) + "&options="}});
   ASSIGN_OR_RETURN(Session session, open_session(stream.tenant_url));
   RETURN_IF_ERROR(role_map.assign_source_names(session.get()));
   session.reset();
-  RETURN_IF_ERROR(restore_dump(stream.source_database, url,
-                               stream.tenant_url + settings.make_restore_options() + user_parameter, dump,
-                               jobs));
+  RETURN_IF_ERROR(
+      restore_dump(stream.source_database, url, url + settings.make_restore_options(), dump, jobs));
   RETURN_IF_ERROR(copy_extension_owners(stream.source_database, url));
   ASSIGN_OR_RETURN(session, open_session(url));
   return role_map.assign_tenant_names(session.get());
@@ -331,6 +335,7 @@ Status copy_database(const ImportStream& stream, const proto::TenantRecord& tena
   }
   RETURN_IF_ERROR(restore_with_source_names(stream, settings, role_map, dump, jobs));
   if (has_tokens) RETURN_IF_ERROR(run_query(url, delete_new_sources).status());
+  RETURN_IF_ERROR(copy_missing_token_marks(source_database, url));
   RETURN_IF_ERROR(adapt_jobs(source_database, url, role_map));
   RETURN_IF_ERROR(check_generated_columns(url, generated_digests));
   RETURN_IF_ERROR(refresh_materialized_views(url, settings, view_names));
@@ -432,7 +437,7 @@ Status import_tenant(ClusterClient& cluster, const ImportOptions& options) {
   print_limitations();
   if (!options.follows_source) return OkStatus();
   fmt::print(stderr, "the tenant follows the source until \"tenant cutover\", also if this command ends\n");
-  return stream.wait_until_current(TimePoint::max());
+  return stream.wait_until_first_current();
 }
 
 }  // namespace

@@ -128,10 +128,15 @@ void add_other_rules(CatalogRules& rules) {
                                       "THEN pg_get_functiondef(entry.oid) END"}},
                       .default_privileges = "acldefault('f', proowner)"};
   rules["pg_aggregate"] = {.object_catalog = "pg_proc", .object_id = "aggfnoid::oid"};
-  // Since PostgreSQL 16, an ICU locale is stored in its canonical form.
-  rules["pg_collation"] = {.ignored_columns = split_names("collencoding collversion"),
-                           .properties = {{"collcollate", "CASE collprovider WHEN 'c' THEN collcollate END"},
-                                          {"collctype", "CASE collprovider WHEN 'c' THEN collctype END"}}};
+  // The column of an ICU locale depends on the version, and since PostgreSQL 16 it has a canonical form.
+  rules["pg_collation"] = {
+      .ignored_columns = split_names("collencoding collversion"),
+      .properties = {
+          {"collcollate", "CASE collprovider WHEN 'c' THEN collcollate END"},
+          {"collctype", "CASE collprovider WHEN 'c' THEN collctype END"},
+          {"colllocale", "CASE WHEN collprovider <> 'i' THEN to_jsonb(entry) ->> 'colllocale' END"},
+          {kDefinitionProperty, R"(CASE collprovider WHEN 'i' THEN coalesce(
+      to_jsonb(entry) ->> 'colllocale', to_jsonb(entry) ->> 'colliculocale', collcollate::text) END)"}}};
   // A restore installs the default version as the tenant's superuser.
   rules["pg_extension"] = {
       .condition = "extname NOT IN ('baton', 'plpgsql')",

@@ -59,7 +59,12 @@ constexpr std::string_view kAccessListRows = R"(
 constexpr std::string_view kPrivilegeQuery = R"(,
   access_list(catalog, id, number, items, default_items, is_public_schema) AS ({}),
   changed_list AS (
-    SELECT a.*, is_dumped, coalesce(CASE WHEN NOT is_dumped THEN initprivs END, default_items) AS initial_items
+    SELECT a.*, is_dumped, coalesce(CASE WHEN NOT is_dumped THEN initprivs END, default_items || ARRAY(
+        -- pg_init_privs omits information_schema, where initdb grants to PUBLIC on each object that has a list.
+        SELECT makeaclitem(0, relowner, 'SELECT', false) FROM pg_class c
+          WHERE (c.tableoid, c.oid, 0, relnamespace) = (a.catalog, a.id, number, 'information_schema'::regnamespace)
+        UNION ALL SELECT makeaclitem(0, nspowner, 'USAGE', false) FROM pg_namespace n
+          WHERE (n.tableoid, n.oid, nspname) = (a.catalog, a.id, 'information_schema'))) AS initial_items
     FROM access_list a LEFT JOIN omitted o ON (o.catalog, o.id) = (a.catalog, a.id)
       LEFT JOIN pg_init_privs ON (classoid, objoid, objsubid) = (a.catalog, a.id, number),
       LATERAL (SELECT is_public_schema OR a.id >= 16384 AND o.id IS NULL) AS flags(is_dumped))
@@ -76,7 +81,7 @@ constexpr std::string_view kPrivilegeQuery = R"(,
       WHERE privilege_type <> '{}') AS difference(grantee, privileges),
     LATERAL (SELECT CASE grantee WHEN 0 THEN 'PUBLIC' ELSE grantee::regrole::text END) AS role(grantee_name),
     pg_identify_object(catalog, id, number)
-  WHERE grantee_name <> quote_ident($1) AND coalesce(schema, identity) !~ '^"(pg_temp_|information_schema"|baton")')";
+  WHERE grantee_name <> quote_ident($1) AND coalesce(schema, identity) !~ '^"(pg_temp_|baton")')";
 
 struct CatalogColumn {
   std::string name;

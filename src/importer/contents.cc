@@ -58,11 +58,12 @@ constexpr std::string_view kTableVersions = R"(,
       JOIN pg_class c ON table_id = c.oid JOIN pg_namespace n ON relnamespace = n.oid))";
 
 /// Follows kTableVersions. $1 is the result of read_table_versions, $2 the publication, and $3 selects all
-/// tables.
+/// tables. adapt_jobs sets the omitted columns of pg_cron.
 constexpr std::string_view kComparedTablesQuery = R"(
   SELECT format('table %s', id::regclass), id::regclass, (
     SELECT string_agg(quote_ident(attname), ', ') FROM pg_attribute
-    WHERE attrelid = id AND attnum > 0 AND NOT attisdropped), 'ONLY'
+    WHERE attrelid = id AND attnum > 0 AND NOT attisdropped AND NOT (attname IN ('database', 'username') AND id IN (
+      SELECT unnest(extconfig) FROM pg_extension WHERE extname = 'pg_cron'))), 'ONLY'
   FROM table_version
   WHERE ((version IN (SELECT unnest($1::text[]))) IS NOT TRUE OR $3::bool AND id NOT IN (
       SELECT objid FROM pg_depend WHERE (classid, deptype) = ('pg_class'::regclass, 'e')))
@@ -90,6 +91,7 @@ constexpr std::string_view kDigestQuery = R"(
     CASE getdatabaseencoding() WHEN 'SQL_ASCII' THEN 'SQL_ASCII' ELSE 'UTF8' END)), 15))::bit(60)::bigint))
   FROM {} {})";
 constexpr int kExactFloatsVersion = 120000;
+constexpr const char* kTokenMarkSuffix = "_lacks_tokens";
 
 StatusOr<Session> open_snapshot_session(const SourceDatabase& source_database,
                                         const std::string& snapshot_name) {
@@ -243,6 +245,33 @@ Status copy_tokens(const SourceDatabase& source_database, const std::string& sna
     RETURN_IF_ERROR(add_context(insert_tokens(source.get(), tenant.get()), "cannot copy baton.tokens"));
   }
   return run_statement(tenant.get(), "COMMIT").status();
+}
+
+StatusOr<bool> mark_missing_tokens(const ImportStream& stream) {
+  ASSIGN_OR_RETURN(const bool has_table, has_token_table(stream.source_database));
+  if (!has_table) return false;
+  ASSIGN_OR_RETURN(const std::string has_tokens,
+                   run_query(stream.source_database, "SELECT EXISTS (TABLE baton.tokens)"));
+  if (has_tokens != "t") return false;
+  const SourceDatabase subscriber(stream.tenant_url);
+  const std::string name = stream.slot_name + kTokenMarkSuffix;
+  RETURN_IF_ERROR(run_without_triggers(
+      subscriber, fmt::format("DROP PUBLICATION IF EXISTS {0}; CREATE PUBLICATION {0}", name)));
+  return true;
+}
+
+Status copy_missing_token_marks(const SourceDatabase& source_database, const std::string& tenant_url) {
+  ASSIGN_OR_RETURN(const auto names,
+                   list_values(source_database, "SELECT pubname FROM pg_publication WHERE pubname ~ $1",
+                               {fmt::format("^{}_.*{}$", kImportSubscription, kTokenMarkSuffix)}));
+  for (const std::string& name : names) {
+    RETURN_IF_ERROR(run_query(tenant_url,
+                              "INSERT INTO baton.tokens (token, is_committed, resolved_at) "
+                              "VALUES (chr(2) || $1, false, 'infinity') ON CONFLICT DO NOTHING",
+                              {name})
+                        .status());
+  }
+  return OkStatus();
 }
 
 }  // namespace baton::importer

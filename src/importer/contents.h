@@ -57,4 +57,12 @@ Status check_tokens_are_readable(const SourceDatabase& source_database);
 Status copy_tokens(const SourceDatabase& source_database, const std::string& snapshot_name,
                    const std::string& tenant_url);
 
+/// `stream` leads from a tenant to its former source, which gets rows but no tokens. Returns whether there
+/// are any. An empty publication then records their absence, because an ordinary role can store little else
+/// that is no part of the schema.
+StatusOr<bool> mark_missing_tokens(const ImportStream& stream);
+
+/// Makes unknown tokens an error in the tenant if the source has such a publication.
+Status copy_missing_token_marks(const SourceDatabase& source_database, const std::string& tenant_url);
+
 }  // namespace baton::importer

@@ -4,7 +4,7 @@ namespace baton::importer {
 namespace {
 
 /// Returns a text of `definition` as the tenant deparses it, or NULL if it is invalid there. A definition is
-/// the statement that creates a function, trigger or rule, or else a query.
+/// the statement that creates a function, trigger or rule, a collation's locale, or else a query.
 constexpr const char* kReparseFunction = R"(
   CREATE FUNCTION pg_temp.reparse(definition text, catalog regclass, id oid) RETURNS text LANGUAGE plpgsql AS $$
   DECLARE result text;
@@ -20,6 +20,9 @@ constexpr const char* kReparseFunction = R"(
         id = (pg_get_object_address(address.type, address.object_names, address.object_args)).objid;
         result = CASE address.type WHEN 'rule' THEN pg_get_ruledef(id) ELSE pg_get_triggerdef(id) END;
       END;
+    ELSIF catalog = 'pg_collation'::regclass THEN
+      EXECUTE format('CREATE COLLATION pg_temp.reparsed_collation (provider = icu, locale = %L)', definition);
+      SELECT colllocale INTO result FROM pg_collation WHERE collnamespace = pg_my_temp_schema();
     ELSE
       EXECUTE 'CREATE TEMPORARY VIEW reparsed_view AS ' || definition;
       result = pg_get_viewdef(to_regclass('pg_temp.reparsed_view'));

@@ -23,9 +23,8 @@ StatusOr<std::string> read_dump_condition(PGconn* session, const std::string& ta
 }
 
 /// The rows pass as JSON, because the versions of the extension can have different columns.
-Status copy_extension_table(PGconn* source, PGconn* tenant, const std::string& table_name) {
-  ASSIGN_OR_RETURN(const std::string source_condition, read_dump_condition(source, table_name));
-  ASSIGN_OR_RETURN(const std::string tenant_condition, read_dump_condition(tenant, table_name));
+Status replace_rows(PGconn* source, PGconn* tenant, const std::string& table_name,
+                    const std::string& source_condition, const std::string& tenant_condition) {
   RETURN_IF_ERROR(
       run_statement(tenant, fmt::format("DELETE FROM ONLY {} {}", table_name, tenant_condition)).status());
   RETURN_IF_ERROR(run_statement(source, fmt::format("DECLARE copied_rows CURSOR FOR SELECT to_json(t.*) FROM "
@@ -42,6 +41,25 @@ Status copy_extension_table(PGconn* source, PGconn* tenant, const std::string& t
     for (int row = 0; row < PQntuples(rows.get()); ++row) values[row] = PQgetvalue(rows.get(), row, 0);
     RETURN_IF_ERROR(run_statement(tenant, insertion, {fmt::format("[{}]", fmt::join(values, ","))}).status());
   }
+}
+
+Status copy_extension_table(PGconn* source, PGconn* tenant, const std::string& table_name) {
+  ASSIGN_OR_RETURN(const std::string source_condition, read_dump_condition(source, table_name));
+  ASSIGN_OR_RETURN(const std::string tenant_condition, read_dump_condition(tenant, table_name));
+  return replace_rows(source, tenant, table_name, source_condition, tenant_condition);
+}
+
+/// Calls `copy_rows` with a snapshot of the source and a transaction of the tenant that fires no trigger.
+Status run_copy_transaction(const SourceDatabase& source_database, const std::string& tenant_url,
+                            const std::function<Status(PGconn*, PGconn*)>& copy_rows) {
+  ASSIGN_OR_RETURN(const Session source, open_deparse_session(source_database));
+  ASSIGN_OR_RETURN(const Session tenant, open_deparse_session(tenant_url));
+  RETURN_IF_ERROR(
+      run_statement(source.get(), fmt::format("{}; SET LOCAL row_security = on", kBeginSnapshot)).status());
+  RETURN_IF_ERROR(
+      run_statement(tenant.get(), "BEGIN; SET LOCAL session_replication_role = replica").status());
+  RETURN_IF_ERROR(copy_rows(source.get(), tenant.get()));
+  return run_statement(tenant.get(), "COMMIT").status();
 }
 
 }  // namespace
@@ -108,16 +126,49 @@ StatusOr<std::vector<std::string>> list_unpublished_extension_tables(const Sourc
 Status copy_extension_tables(const SourceDatabase& source_database, const std::string& tenant_url,
                              const std::vector<std::string>& table_names) {
   if (table_names.empty()) return OkStatus();
-  ASSIGN_OR_RETURN(const Session source, open_deparse_session(source_database));
-  ASSIGN_OR_RETURN(const Session tenant, open_deparse_session(tenant_url));
-  RETURN_IF_ERROR(
-      run_statement(source.get(), fmt::format("{}; SET LOCAL row_security = on", kBeginSnapshot)).status());
-  RETURN_IF_ERROR(
-      run_statement(tenant.get(), "BEGIN; SET LOCAL session_replication_role = replica").status());
-  for (const std::string& name : table_names)
-    RETURN_IF_ERROR(
-        add_context(copy_extension_table(source.get(), tenant.get(), name), "cannot copy " + name));
-  return run_statement(tenant.get(), "COMMIT").status();
+  return run_copy_transaction(source_database, tenant_url, [&](PGconn* source, PGconn* tenant) {
+    for (const std::string& name : table_names)
+      RETURN_IF_ERROR(add_context(copy_extension_table(source, tenant, name), "cannot copy " + name));
+    return OkStatus();
+  });
+}
+
+Status copy_predefined_projections(const SourceDatabase& source_database, const std::string& tenant_url) {
+  ASSIGN_OR_RETURN(
+      const std::string table_name,
+      run_query(source_database, fmt::format(R"(SELECT name FROM ({} AND extname = 'postgis') AS t
+                                                             WHERE name LIKE '%."spatial_ref_sys"')",
+                                             kExtensionTables)));
+  if (table_name.empty()) return OkStatus();
+  return run_copy_transaction(source_database, tenant_url, [&](PGconn* source, PGconn* tenant) {
+    // The versions of PostGIS can ship different rows, so both sides use the source's condition.
+    ASSIGN_OR_RETURN(const std::string dump_condition, read_dump_condition(source, table_name));
+    const std::string condition =
+        fmt::format("WHERE srid NOT IN (SELECT srid FROM ONLY {} {})", table_name, dump_condition);
+    const std::string digest_query = fmt::format(
+        "SELECT md5(string_agg(md5(t::text), '' ORDER BY srid)) FROM ONLY {} AS t {}", table_name, condition);
+    ASSIGN_OR_RETURN(const std::string source_digest, run_query(source, digest_query));
+    ASSIGN_OR_RETURN(const std::string tenant_digest, run_query(tenant, digest_query));
+    if (source_digest == tenant_digest) return OkStatus();
+    return add_context(replace_rows(source, tenant, table_name, condition, condition),
+                       "cannot copy " + table_name);
+  });
+}
+
+StatusOr<std::string> find_index_build_memory(const SourceDatabase& source_database,
+                                              const std::string& tenant_url) {
+  // k-means keeps each sample, three vectors for each list, and the distances of both to each list.
+  ASSIGN_OR_RETURN(const std::string size_kib, run_query(source_database, R"(
+    SELECT least(ceil(max(4 * ((sample_count + 3 * list_count) * (atttypmod + 8)
+                               + (sample_count + list_count) * (list_count + 4))) / 1024), 2 ^ 31 - 1)::int
+    FROM pg_class c JOIN pg_am ON relam = pg_am.oid JOIN pg_attribute ON attrelid = c.oid,
+      coalesce(substring(reloptions::text FROM 'lists=([0-9]+)')::numeric, 100) AS list_count,
+      greatest(50 * list_count, 10000) AS sample_count
+    WHERE amname = 'ivfflat' HAVING count(*) > 0)"));
+  if (size_kib.empty()) return "";
+  return run_query(
+      tenant_url, "SELECT $1::int FROM pg_settings WHERE name = 'maintenance_work_mem' AND setting::int < $1",
+      {size_kib});
 }
 
 Status adapt_jobs(const SourceDatabase& source_database, const std::string& tenant_url,

@@ -27,6 +27,13 @@ StatusOr<std::vector<std::string>> list_unpublished_extension_tables(const Sourc
 /// Replaces the tenant's user data in such tables with what the source shows now.
 Status copy_extension_tables(const SourceDatabase& source_database, const std::string& tenant_url,
                              const std::vector<std::string>& table_names);
+/// Replaces the rows of spatial_ref_sys that PostGIS ships. Users can correct them, but a dump omits them.
+Status copy_predefined_projections(const SourceDatabase& source_database, const std::string& tenant_url);
+
+/// Returns the maintenance_work_mem that the source's IVFFlat indexes need, or "" if the tenant's suffices.
+/// Their build fails instead of using files.
+StatusOr<std::string> find_index_build_memory(const SourceDatabase& source_database,
+                                              const std::string& tenant_url);
 
 /// Makes the copied jobs refer to the tenant's database and roles.
 Status adapt_jobs(const SourceDatabase& source_database, const std::string& tenant_url,

@@ -23,7 +23,8 @@ constexpr const char* kFiringTriggersQuery = R"(
   WHERE evtevent IN ('ddl_command_start', 'ddl_command_end', 'sql_drop')
     AND current_setting('event_triggers', true) IS DISTINCT FROM 'off'
     AND evtenabled::text IN ('A', CASE current_setting('session_replication_role') WHEN 'replica' THEN 'R' ELSE 'O' END)
-    AND (evttags IS NULL OR evttags && '{ALTER SUBSCRIPTION, DROP SUBSCRIPTION, DROP PUBLICATION, REFRESH MATERIALIZED VIEW}'))";
+    AND (evttags IS NULL OR evttags && '{ALTER SUBSCRIPTION, DROP SUBSCRIPTION, CREATE PUBLICATION, DROP PUBLICATION,
+                                          REFRESH MATERIALIZED VIEW}'))";
 
 }  // namespace
 

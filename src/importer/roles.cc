@@ -45,7 +45,7 @@ constexpr std::string_view kEscalationQuery = R"(
       WHERE roleid = owner.oid AND NOT rolsuper) AS dependent(description)
   WHERE rolname = 'postgres' AND NOT rolsuper)";
 
-/// These three return rows of a step number and a statement. In the first two, $1 is the tenant's name.
+/// These four return rows of a step number and a statement. In the first two, $1 is the tenant's name.
 constexpr std::string_view kRoleStatements = R"(
   SELECT 1, format('CREATE ROLE %I %sSUPERUSER %sINHERIT %sCREATEROLE %sCREATEDB %sLOGIN %sREPLICATION '
                    '%sBYPASSRLS CONNECTION LIMIT %s %s', rolname,
@@ -104,6 +104,19 @@ constexpr std::string_view kDatabaseStatements = R"(
                    setconfig, $1::text)
     FROM source, pg_db_role_setting LEFT JOIN copied_role ON setrole = copied_role.oid
     WHERE setdatabase IN (0, source.oid) AND (setrole = 0 OR rolname IS NOT NULL))";
+
+/// A dump omits the privileges in information_schema, whose views depend on the version.
+constexpr std::string_view kInformationSchemaStatements = R"(
+  SELECT step, format('BEGIN %s; EXCEPTION WHEN undefined_table THEN END', statement)
+  FROM (SELECT oid::regclass::text, relowner, relacl FROM pg_class WHERE relnamespace = 'information_schema'::regnamespace
+        UNION ALL SELECT 'SCHEMA information_schema', nspowner, nspacl FROM pg_namespace
+          WHERE nspname = 'information_schema') AS object(name, owner, items), LATERAL (
+    SELECT 1, format('REVOKE ALL ON %s FROM PUBLIC', name)
+    UNION ALL SELECT 2, format('GRANT %s ON %s TO %s %s', privilege_type, name, coalesce(quote_ident(rolname), 'PUBLIC'),
+                               CASE WHEN is_grantable THEN 'WITH GRANT OPTION' END)
+      FROM aclexplode(nullif(items::text, '{}')::aclitem[]) LEFT JOIN copied_role ON grantee = copied_role.oid
+      WHERE grantee = 0 OR grantee <> owner AND rolname NOTNULL) AS statements(step, statement)
+  WHERE items NOTNULL)";
 
 /// Needs PostgreSQL 15. A parameter that PostgreSQL has since removed needs no privilege.
 constexpr std::string_view kParameterStatements = R"(
@@ -279,6 +292,8 @@ StatusOr<RoleScripts> read_role_scripts(const SourceDatabase& source_database, c
     ASSIGN_OR_RETURN(scripts.after_restore.emplace_back(),
                      run_query(source.get(), make_script_query(kParameterStatements, role_map)));
   }
+  ASSIGN_OR_RETURN(scripts.after_restore.emplace_back(),
+                   run_query(source.get(), make_script_query(kInformationSchemaStatements, role_map)));
   // The settings come last, because they apply to the import's later connections.
   ASSIGN_OR_RETURN(scripts.after_restore.emplace_back(),
                    run_query(source.get(), make_script_query(kDatabaseStatements, role_map), {tenant_name}));

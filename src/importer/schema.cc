@@ -30,25 +30,6 @@ Status make_difference_error(std::vector<std::string> differences) {
                     fmt::to_string(fmt::join(differences, "\n  ")));
 }
 
-/// A subscription ignores the changes to a table that was created after it.
-Status check_subscribed_tables(const ImportStream& stream) {
-  ASSIGN_OR_RETURN(const std::string tables,
-                   run_query(stream.source_database,
-                             "SELECT coalesce(array_agg(format('%I.%I', schemaname, tablename)), '{}') "
-                             "FROM pg_publication_tables WHERE pubname = $1",
-                             {stream.slot_name}));
-  ASSIGN_OR_RETURN(
-      const std::string missing_tables,
-      run_query(stream.tenant_url,
-                "SELECT string_agg(name, ', ') FROM unnest($1::text[]) AS name WHERE NOT EXISTS ("
-                "SELECT FROM pg_subscription_rel WHERE srrelid = to_regclass(name) AND srsubstate = 'r')",
-                {tables}));
-  if (missing_tables.empty()) return OkStatus();
-  return make_error(StatusCode::kFailedPrecondition,
-                    "the tenant does not follow {}: run ALTER SUBSCRIPTION {} REFRESH PUBLICATION in it",
-                    missing_tables, kImportSubscription);
-}
-
 /// The publication of a role that is no superuser lacks the tables that were created after it.
 Status check_published_tables(const ImportStream& stream) {
   ASSIGN_OR_RETURN(const std::string tables, stream.list_unpublished_tables());
@@ -151,7 +132,7 @@ Status SchemaComparison::check_schemas() {
                       "the source's publication {} has changed during the cutover: repeat the command",
                       stream_.slot_name);
   }
-  return check_subscribed_tables(stream_);
+  return stream_.check_subscribed_tables();
 }
 
 StatusOr<SchemaObjects> SchemaComparison::read_objects(PGconn* session, RoleFilter filter,

@@ -9,6 +9,7 @@ namespace baton::importer {
 namespace {
 
 constexpr Duration kMaxCurrentLag = 2s;
+constexpr Duration kTableCheckInterval = 10s;
 constexpr Duration kSlotReleaseTimeout = 10s;
 /// An element of the array in the subscription's comment, beside the table versions.
 constexpr const char* kLimitedRoleMarker = "limited_default_role";
@@ -20,6 +21,14 @@ Status run_formatted(const std::string& url, const std::string& pattern, const s
   ASSIGN_OR_RETURN(const std::string statement,
                    run_query(url, "SELECT format($1, $2::text)", {pattern, value}));
   return run_query(url, statement).status();
+}
+
+/// Returns an array literal.
+StatusOr<std::string> list_published_tables(const ImportStream& stream) {
+  return run_query(stream.source_database,
+                   "SELECT ARRAY(SELECT format('%I.%I', schemaname, tablename) FROM pg_publication_tables "
+                   "WHERE pubname = $1)",
+                   {stream.slot_name});
 }
 
 Status subscribe(const ImportStream& stream, std::string_view options) {
@@ -117,9 +126,33 @@ Status ImportStream::create_subscription(const std::string& table_versions, bool
                    run_query(tenant_url, "SELECT array_remove($1::text[] || ARRAY[$2::text, $3::text], '')",
                              {table_versions, is_default_role_limited ? kLimitedRoleMarker : "",
                               kRoleMapPrefix + role_map.encode()}));
-  RETURN_IF_ERROR(subscribe(*this, "slot_name = " + slot_name));
-  return run_formatted(tenant_url, fmt::format("COMMENT ON SUBSCRIPTION {} IS %L", kImportSubscription),
-                       comment);
+  // With connect = true, a table that the source has created since the snapshot would fail the statement.
+  RETURN_IF_ERROR(subscribe(*this, "connect = false, slot_name = " + slot_name));
+  RETURN_IF_ERROR(run_formatted(
+      tenant_url, fmt::format("COMMENT ON SUBSCRIPTION {} IS %L", kImportSubscription), comment));
+  ASSIGN_OR_RETURN(const std::string table_names, list_published_tables(*this));
+  RETURN_IF_ERROR(run_query(tenant_url, R"(
+    INSERT INTO pg_subscription_rel (srsubid, srrelid, srsubstate)
+    SELECT s.oid, id, 'r' FROM pg_subscription s, unnest($2::text[]) AS name, to_regclass(name) AS id
+    WHERE subname = $1 AND id NOTNULL)",
+                            {kImportSubscription, table_names})
+                      .status());
+  return run_query(tenant_url, fmt::format("ALTER SUBSCRIPTION {} ENABLE", kImportSubscription)).status();
+}
+
+Status ImportStream::check_subscribed_tables() const {
+  ASSIGN_OR_RETURN(const std::string table_names, list_published_tables(*this));
+  ASSIGN_OR_RETURN(
+      const std::string missing_tables,
+      run_query(tenant_url,
+                "SELECT string_agg(name, ', ') FROM unnest($1::text[]) AS name WHERE NOT EXISTS ("
+                "SELECT FROM pg_subscription_rel WHERE srrelid = to_regclass(name) AND srsubstate = 'r')",
+                {table_names}));
+  if (missing_tables.empty()) return OkStatus();
+  return make_error(StatusCode::kFailedPrecondition,
+                    "the tenant does not follow {}: create the tables that it lacks, and run ALTER "
+                    "SUBSCRIPTION {} REFRESH PUBLICATION in it",
+                    missing_tables, kImportSubscription);
 }
 
 Status ImportStream::copy_comment_to_reverse_publication() const {
@@ -179,11 +212,19 @@ StatusOr<std::string> ImportStream::emit_message() const {
 }
 
 StatusOr<std::string> ImportStream::read_lag(const std::string& lsn, TimePoint deadline) const {
-  ASSIGN_OR_RETURN(std::string lag,
-                   run_query(source_database,
-                             "SELECT pg_size_pretty(greatest($1::pg_lsn - confirmed_flush_lsn, 0)) "
-                             "FROM pg_replication_slots WHERE slot_name = $2 AND confirmed_flush_lsn NOTNULL",
-                             {lsn, slot_name}));
+  // Older servers lack the column wal_status.
+  ASSIGN_OR_RETURN(std::string lag, run_query(source_database, R"(
+    SELECT CASE to_jsonb(s) ->> 'wal_status' WHEN 'lost' THEN 'lost'
+      ELSE pg_size_pretty(greatest($1::pg_lsn - confirmed_flush_lsn, 0)) END
+    FROM pg_replication_slots s WHERE slot_name = $2 AND confirmed_flush_lsn NOTNULL)",
+                                              {lsn, slot_name}));
+  if (lag == "lost") {
+    return make_error(
+        StatusCode::kDataLoss,
+        "the slot {} is lost, so its subscriber cannot become current: raise max_slot_wal_keep_size "
+        "on the slot's server, and abandon and repeat the import",
+        slot_name);
+  }
   if (lag == "0 bytes") return "";
   if (lag.empty()) return make_error(StatusCode::kNotFound, "the source has no slot {}", slot_name);
   if (Clock::now() < deadline) return lag;
@@ -216,6 +257,14 @@ Status ImportStream::wait_until_current(TimePoint deadline) const {
     const TimePoint start_time = Clock::now();
     RETURN_IF_ERROR(wait_for_commits(deadline));
     if (Clock::now() <= start_time + kMaxCurrentLag) return OkStatus();
+  }
+}
+
+Status ImportStream::wait_until_first_current() const {
+  while (true) {
+    RETURN_IF_ERROR(check_subscribed_tables());
+    Status status = wait_until_current(Clock::now() + kTableCheckInterval);
+    if (!absl::IsDeadlineExceeded(status)) return status;
   }
 }
 

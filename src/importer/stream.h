@@ -72,6 +72,8 @@ struct ImportStream {
   /// The tenant has the contents of that snapshot. `table_versions` is from read_table_versions.
   [[nodiscard]] Status create_subscription(const std::string& table_versions, bool is_default_role_limited,
                                            const RoleMap& role_map) const;
+  /// Fails if the subscription lacks a published table, such as one that was created after the slot.
+  [[nodiscard]] Status check_subscribed_tables() const;
   [[nodiscard]] std::string get_reverse_slot_name() const { return slot_name + "_reverse"; }
   /// Lets the following methods work after the subscription is dropped, while the reverse publication exists.
   [[nodiscard]] Status copy_comment_to_reverse_publication() const;
@@ -96,6 +98,9 @@ struct ImportStream {
   [[nodiscard]] StatusOr<std::string> read_applied_lsn() const;
   /// Repeats wait_for_commits until it returns quickly.
   [[nodiscard]] Status wait_until_current(TimePoint deadline) const;
+  /// The same without a deadline. Fails if the source has a new table, whose changes would stop the
+  /// subscription.
+  [[nodiscard]] Status wait_until_first_current() const;
   /// Drops the slot and the publication, if they exist. Nothing may reconnect to the slot.
   [[nodiscard]] Status drop_slot() const;
 };

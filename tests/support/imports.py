@@ -30,9 +30,9 @@ class DepotImport:
         return result.stderr
 
     @contextlib.contextmanager
-    def start_cutover(self, *options):
-        command = [BATON, "--dir", self.cluster.directory, *self.make_arguments("cutover", *options)]
-        with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as process:
+    def start(self, command, *options):
+        arguments = [BATON, "--dir", self.cluster.directory, *self.make_arguments(command, *options)]
+        with subprocess.Popen(arguments, stderr=subprocess.PIPE, text=True) as process:
             try:
                 yield process
             finally:

@@ -10,7 +10,8 @@ SCHEMA = """
     CREATE ROLE clerk LOGIN; CREATE ROLE auditor BYPASSRLS ROLE clerk; CREATE ROLE intern; CREATE ROLE manager;
     GRANT manager TO clerk WITH ADMIN OPTION;
     CREATE EXTENSION citext; CREATE EXTENSION postgres_fdw; CREATE EXTENSION hstore;
-    CREATE SCHEMA archive;
+    CREATE SCHEMA archive; CREATE COLLATION street_order (provider = icu, locale = 'de@collation=phonebook');
+    REVOKE SELECT ON information_schema.views FROM PUBLIC; GRANT SELECT ON information_schema.views TO clerk;
     CREATE TABLE customer (id serial PRIMARY KEY, name varchar, card text, email citext, code int UNIQUE);
     CREATE TABLE note (id int PRIMARY KEY, customer_id int REFERENCES customer, owner name);
     CREATE TABLE salary (id int PRIMARY KEY);
@@ -57,6 +58,10 @@ CHANGES = {
     "REVOKE EXECUTE ON FUNCTION citext_hash FROM PUBLIC": "EXECUTE ON function public.citext_hash(",
     "REVOKE EXECUTE ON FUNCTION pg_reload_conf FROM clerk": "EXECUTE ON function pg_catalog.pg_reload_conf()",
     "REVOKE SELECT ON pg_roles FROM PUBLIC": "SELECT ON view pg_catalog.pg_roles",
+    "REVOKE SELECT ON information_schema.routines FROM PUBLIC": "SELECT ON view information_schema.routines",
+    "REVOKE USAGE ON SCHEMA information_schema FROM PUBLIC": "USAGE ON schema information_schema",
+    """DROP COLLATION street_order;
+       CREATE COLLATION street_order (provider = icu, locale = 'de@colNumeric=yes')""": "collation public.street_order",
     "REVOKE SET ON PARAMETER log_statement FROM clerk": "SET ON parameter log_statement",
     "REVOKE CREATE ON DATABASE depot FROM clerk": "CREATE ON the database TO clerk",
     "REVOKE CONNECT ON DATABASE depot FROM PUBLIC": "CONNECT ON the database TO PUBLIC",

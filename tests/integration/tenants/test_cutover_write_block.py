@@ -70,7 +70,7 @@ def test_cutover_ends_a_session_that_is_starting(shared_cluster, is_superuser):
         backend = list_process_tree(pid)
         try:
             assert f"still connecting to the closed database: {pid}" in depot.get_refusal("cutover", "--timeout=8s")
-            with depot.start_cutover() as cutover:
+            with depot.start("cutover") as cutover:
                 wait_until(lambda: execute_on(server_url, READ_CONNECTION_LIMIT) == [(0,)], "the write block")
                 send_signal(backend, signal.SIGHUP)
                 assert "has all data" in cutover.communicate(timeout=60)[1]
@@ -100,7 +100,7 @@ def test_cutover_fails_if_a_superuser_writes_during_the_block(shared_cluster, is
         options, closed_url, other_url = prepare_direction(depot, is_back)
         with psycopg.connect(other_url, autocommit=True) as lock_holder:
             lock_holder.execute("SELECT pg_advisory_lock(1)")
-            with depot.start_cutover(*options) as cutover:
+            with depot.start("cutover", *options) as cutover:
                 wait_for_refresh(other_url)
                 with psycopg.connect(closed_url, autocommit=True) as writer:
                     # The change leaves equal checksums, whenever it is applied.
@@ -120,7 +120,7 @@ def test_owner_reopens_the_source_after_losing_its_sessions(shared_cluster):
         _, closed_url, tenant_url = prepare_direction(depot, is_back=False)
         with psycopg.connect(tenant_url, autocommit=True) as lock_holder:
             lock_holder.execute("SELECT pg_advisory_lock(1)")
-            with depot.start_cutover() as cutover:
+            with depot.start("cutover") as cutover:
                 wait_for_refresh(tenant_url)
                 execute_on(
                     closed_url,

@@ -1,5 +1,6 @@
 """`cutover --back` has the checks and the session settings of the forward cutover."""
 
+import psycopg
 import pytest
 
 from support.imports import start_source
@@ -80,3 +81,18 @@ def test_reverse_cutover_names_event_triggers_that_it_cannot_suspend(shared_clus
             execute_on(url, "ALTER EVENT TRIGGER log_ddl DISABLE")
         depot.cut_over_and_reopen_source()
         assert "has all data" in depot.run("cutover", "--back")
+
+
+@pytest.mark.parametrize("is_superuser", [False, True])
+def test_later_import_does_not_call_a_token_of_the_tenant_aborted(shared_cluster, is_superuser):
+    with start_source(shared_cluster, is_superuser) as depot:
+        execute_on(depot.url, "CREATE TABLE payment (id int PRIMARY KEY)")
+        depot.run("import", "--follow")
+        depot.cut_over_and_reopen_source()
+        execute_on(depot.get_tenant_url(), "INSERT INTO payment SELECT 1 FROM baton.tag_transaction('payment-1')")
+        depot.run("cutover", "--back")
+        shared_cluster.run("tenant", "delete", "depot", "--purge")
+        depot.run("import")
+
+        with pytest.raises(psycopg.errors.ObjectNotInPrerequisiteState, match="is unknown"):
+            execute_on(depot.get_tenant_url(), "SELECT baton.get_outcome('payment-1')")
