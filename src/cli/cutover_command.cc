@@ -115,7 +115,8 @@ Status copy_final_state(const ImportStream& stream, const WriteBlock& block, Sch
   RETURN_IF_ERROR(stream.wait_for_commits(deadline));
   ASSIGN_OR_RETURN(const std::string applied_lsn, stream.read_applied_lsn());
   RETURN_IF_ERROR(comparison.check_schemas());
-  RETURN_IF_ERROR(compare_idle_tables(stream, compares_all_tables));
+  ASSIGN_OR_RETURN(const auto tables, list_compared_tables(stream, compares_all_tables));
+  RETURN_IF_ERROR(compare_idle_tables(stream, role_map, tables));
   ASSIGN_OR_RETURN(const auto table_names,
                    list_unpublished_extension_tables(stream.source_database, stream.slot_name));
   RETURN_IF_ERROR(copy_extension_tables(stream.source_database, stream.tenant_url, table_names));
@@ -175,8 +176,9 @@ Status check_all_data_is_published(const ImportStream& stream) {
       object_count);
 }
 
-Status copy_state_back(const ImportStream& stream, const WriteBlock& block, SchemaComparison& comparison,
-                       const SourceSettings& settings, Duration timeout) {
+Status copy_state_back(const ImportStream& import_stream, const ImportStream& stream, const WriteBlock& block,
+                       SchemaComparison& comparison, const RoleMap& role_map, const SourceSettings& settings,
+                       Duration timeout) {
   const TimePoint deadline = Clock::now() + timeout;
   RETURN_IF_ERROR(block.begin(deadline));
   RETURN_IF_ERROR(check_no_subscriptions(stream.source_database));
@@ -186,7 +188,8 @@ Status copy_state_back(const ImportStream& stream, const WriteBlock& block, Sche
   RETURN_IF_ERROR(stream.wait_for_commits(deadline));
   RETURN_IF_ERROR(copy_sequences(stream, kIsNoExtensionMember));
   RETURN_IF_ERROR(refresh_views(stream, settings));
-  RETURN_IF_ERROR(compare_idle_tables(stream, /*includes_all_tables=*/true));
+  ASSIGN_OR_RETURN(const auto tables, list_compared_tables(stream, /*includes_all_tables=*/true));
+  RETURN_IF_ERROR(compare_idle_tables(import_stream, role_map, tables));
   RETURN_IF_ERROR(block.check_no_open_transactions());
   return monitor.check_no_changes();
 }
@@ -220,7 +223,7 @@ Status complete_source(const ImportStream& import_stream, const ImportStream& st
                    SourceSettings::read(stream.source_database, stream.tenant_url));
   RETURN_IF_ERROR(block.prepare());
   return run_in_write_block(block, "the tenant", stream.slot_name, [&] {
-    return copy_state_back(stream, block, comparison, tenant_settings, timeout);
+    return copy_state_back(import_stream, stream, block, comparison, role_map, tenant_settings, timeout);
   });
 }
 
@@ -293,7 +296,7 @@ Status cut_over(ClusterClient& cluster, const CutoverOptions& options) {
   ASSIGN_OR_RETURN(const bool is_small, is_small_source(stream.source_database));
   const bool compares_online = options.is_check_only || !is_small;
   if (compares_online) {
-    RETURN_IF_ERROR(compare_tables_online(stream, timeout));
+    RETURN_IF_ERROR(compare_tables_online(stream, role_map, timeout));
     RETURN_IF_ERROR(stream.wait_until_current(Clock::now() + timeout));
   }
   fmt::print(stderr, "tenant {} is current\n", options.name);

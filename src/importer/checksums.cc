@@ -36,14 +36,16 @@ using Digests = std::vector<std::optional<std::string>>;
 /// Returns no digest for a table whose file is newer than the snapshot. Each table has its own transaction,
 /// so that its lock ends with its scan.
 StatusOr<Digests> compute_digests(const std::function<StatusOr<Session>()>& open_database_session,
-                                  const std::string& snapshot_name,
-                                  const std::vector<ContentDigest>& tables) {
+                                  const std::string& snapshot_name, const std::vector<ContentDigest>& tables,
+                                  const RoleMap& role_map) {
   Digests digests(tables.size());
   std::atomic<size_t> next_index = 0;
   const auto scan_tables = [&]() -> Status {
     ASSIGN_OR_RETURN(const Session session, open_database_session());
     for (size_t index = next_index++; index < tables.size(); index = next_index++) {
-      RETURN_IF_ERROR(begin_snapshot(session.get(), snapshot_name));
+      const bool renames_roles = tables[index].may_name_roles && !role_map.get_names().empty();
+      RETURN_IF_ERROR(begin_snapshot(session.get(), snapshot_name, /*is_writable=*/renames_roles));
+      if (renames_roles) RETURN_IF_ERROR(role_map.assign_source_names(session.get()));
       const StatusOr<std::string> digest = run_query(session.get(), tables[index].query);
       RETURN_IF_ERROR(
           add_context(digest.status(), "cannot compute the checksum of " + tables[index].description));
@@ -62,15 +64,15 @@ StatusOr<Digests> compute_digests(const std::function<StatusOr<Session>()>& open
   return digests;
 }
 
-Status compare_tables(const ImportStream& stream, const std::vector<ContentDigest>& tables,
-                      const SnapshotPair& snapshots) {
+Status compare_tables(const ImportStream& stream, const RoleMap& role_map,
+                      const std::vector<ContentDigest>& tables, const SnapshotPair& snapshots) {
   auto source_result = std::async(std::launch::async, [&] {
     return compute_digests([&] { return open_deparse_session(stream.source_database); },
-                           snapshots.source.name, tables);
+                           snapshots.source.name, tables, RoleMap());
   });
   ASSIGN_OR_RETURN(const Digests tenant_digests,
                    compute_digests([&] { return open_deparse_session(stream.tenant_url); },
-                                   snapshots.tenant.name, tables));
+                                   snapshots.tenant.name, tables, role_map));
   ASSIGN_OR_RETURN(const Digests source_digests, source_result.get());
   std::vector<std::string> descriptions;
   for (size_t index = 0; index < tables.size(); ++index) {
@@ -133,16 +135,16 @@ StatusOr<bool> is_small_source(const SourceDatabase& source_database) {
   return is_small == "t";
 }
 
-Status compare_tables_online(const ImportStream& stream, Duration timeout) {
+Status compare_tables_online(const ImportStream& stream, const RoleMap& role_map, Duration timeout) {
   ASSIGN_OR_RETURN(const auto tables, list_compared_tables(stream, /*includes_all_tables=*/true));
   ASSIGN_OR_RETURN(const SnapshotPair snapshots, export_equivalent_snapshots(stream, timeout));
   fmt::print(stderr, "comparing the checksums of {} tables at LSN {}\n", tables.size(), snapshots.source.lsn);
-  return compare_tables(stream, tables, snapshots);
+  return compare_tables(stream, role_map, tables, snapshots);
 }
 
-Status compare_idle_tables(const ImportStream& stream, bool includes_all_tables) {
-  ASSIGN_OR_RETURN(const auto tables, list_compared_tables(stream, includes_all_tables));
-  return compare_tables(stream, tables, {});
+Status compare_idle_tables(const ImportStream& stream, const RoleMap& role_map,
+                           const std::vector<ContentDigest>& tables) {
+  return compare_tables(stream, role_map, tables, {});
 }
 
 }  // namespace baton::importer

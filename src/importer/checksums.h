@@ -1,6 +1,6 @@
 #pragma once
 
-#include "importer/stream.h"
+#include "importer/contents.h"
 
 // Compares the rows of the source and the tenant.
 
@@ -15,9 +15,10 @@ StatusOr<bool> is_small_source(const SourceDatabase& source_database);
 /// Fails if a table has other rows in the tenant than in the source, as of one position of the source's WAL.
 /// The source's writers continue, and the subscription pauses only until both snapshots exist. A table that
 /// is truncated or rewritten meanwhile is left to compare_idle_tables.
-Status compare_tables_online(const ImportStream& stream, Duration timeout);
+Status compare_tables_online(const ImportStream& stream, const RoleMap& role_map, Duration timeout);
 
-/// Compares all tables, or else those that may have been rewritten. Both databases must be free of writers.
-Status compare_idle_tables(const ImportStream& stream, bool includes_all_tables);
+/// Compares `tables`, which are from list_compared_tables. Both databases must be free of writers.
+Status compare_idle_tables(const ImportStream& stream, const RoleMap& role_map,
+                           const std::vector<ContentDigest>& tables);
 
 }  // namespace baton::importer

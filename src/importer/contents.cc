@@ -18,14 +18,15 @@ constexpr std::string_view kGeneratedCalls = R"(
     WHERE relkind = 'r' AND relpersistence <> 't' AND to_jsonb(a) ->> 'attgenerated' = 's' AND p.oid >= 16384
       AND NOT EXISTS (SELECT FROM pg_depend WHERE (classid, objid, deptype) = (c.tableoid, c.oid, 'e'))))";
 
-/// Returns rows of a description, a table, a list of columns and the prefix of the table in a query, as does
-/// kComparedTablesQuery. A restore can route a row of a hash-partitioned table to another partition.
+/// Returns rows of a description, a table, a list of columns, the table's prefix in a query and
+/// may_name_roles, as does kComparedTablesQuery. A restore can route a row of a hash-partitioned table to
+/// another partition.
 constexpr const char* kGeneratedColumnsQuery = R"(
   WITH RECURSIVE hashed_partition(id) AS (
     SELECT inhrelid FROM pg_inherits JOIN pg_partitioned_table ON inhparent = partrelid WHERE partstrat = 'h'
     UNION SELECT inhrelid FROM pg_inherits JOIN hashed_partition ON inhparent = id)
   SELECT pg_describe_object(c.tableoid, c.oid, attnum), c.oid::regclass, quote_ident(attname),
-    CASE relkind WHEN 'r' THEN 'ONLY' END
+    CASE relkind WHEN 'r' THEN 'ONLY' END, false
   FROM pg_attrdef JOIN pg_class c ON adrelid = c.oid JOIN pg_attribute a ON (attrelid, attnum) = (adrelid, adnum)
   WHERE to_jsonb(a) ->> 'attgenerated' = 's' AND relpersistence <> 't' AND c.oid NOT IN (TABLE hashed_partition)
     AND (relkind = 'r' OR c.oid IN (SELECT partrelid FROM pg_partitioned_table WHERE partstrat = 'h'))
@@ -63,7 +64,7 @@ constexpr std::string_view kComparedTablesQuery = R"(
   SELECT format('table %s', id::regclass), id::regclass, (
     SELECT string_agg(quote_ident(attname), ', ') FROM pg_attribute
     WHERE attrelid = id AND attnum > 0 AND NOT attisdropped AND NOT (attname IN ('database', 'username') AND id IN (
-      SELECT unnest(extconfig) FROM pg_extension WHERE extname = 'pg_cron'))), 'ONLY'
+      SELECT unnest(extconfig) FROM pg_extension WHERE extname = 'pg_cron'))), 'ONLY', version IS NULL
   FROM table_version
   WHERE ((version IN (SELECT unnest($1::text[]))) IS NOT TRUE OR $3::bool AND id NOT IN (
       SELECT objid FROM pg_depend WHERE (classid, deptype) = ('pg_class'::regclass, 'e')))
@@ -112,6 +113,7 @@ StatusOr<std::vector<ContentDigest>> make_digest_queries(PGconn* source, const s
     digest.query = fmt::format(kDigestQuery, extra_float_digits, PQgetvalue(rows.get(), row, 2),
                                PQgetvalue(rows.get(), row, 3), PQgetvalue(rows.get(), row, 1));
     digest.table_name = PQgetvalue(rows.get(), row, 1);
+    digest.may_name_roles = *PQgetvalue(rows.get(), row, 4) == 't';
   }
   return digests;
 }
@@ -146,8 +148,9 @@ Status insert_tokens(PGconn* source, PGconn* tenant) {
 
 }  // namespace
 
-Status begin_snapshot(PGconn* session, const std::string& snapshot_name) {
+Status begin_snapshot(PGconn* session, const std::string& snapshot_name, bool is_writable) {
   std::string statements(kBeginSnapshot);
+  if (is_writable) statements += "; SET TRANSACTION READ WRITE";
   if (!snapshot_name.empty()) statements += fmt::format("; SET TRANSACTION SNAPSHOT '{}'", snapshot_name);
   return run_statement(session, statements).status();
 }

@@ -15,10 +15,12 @@ struct ContentDigest {
   std::string table_name;
   std::string query;
   std::string digest;
+  /// The text of a value can be the name of a role.
+  bool may_name_roles = false;
 };
 
 /// Begins a transaction that has the exported snapshot `snapshot_name`, or a new one if that is empty.
-Status begin_snapshot(PGconn* session, const std::string& snapshot_name);
+Status begin_snapshot(PGconn* session, const std::string& snapshot_name, bool is_writable = false);
 
 /// Returns whether a generated column calls a function that neither PostgreSQL nor an extension defines. Such
 /// a function is only declared IMMUTABLE, and can also be replaced.

@@ -3,6 +3,7 @@
 import psycopg
 import pytest
 
+from support.cluster import REPOSITORY
 from support.imports import start_source
 from support.pgbench_tables import execute_on
 
@@ -96,3 +97,32 @@ def test_later_import_does_not_call_a_token_of_the_tenant_aborted(shared_cluster
 
         with pytest.raises(psycopg.errors.ObjectNotInPrerequisiteState, match="is unknown"):
             execute_on(depot.get_tenant_url(), "SELECT baton.get_outcome('payment-1')")
+
+
+def test_both_directions_accept_a_regrole_value_of_a_mapped_role(shared_cluster):
+    with start_source(shared_cluster, is_superuser=False) as depot:
+        for table in ("item", "note"):
+            execute_on(depot.url, f"CREATE TABLE {table} (id int PRIMARY KEY, owner regrole, readers regrole[])")
+            execute_on(depot.url, f"INSERT INTO {table} VALUES (1, 'postgres', '{{postgres}}')")
+        depot.run("import", "--follow", "--map-role=postgres=app")
+        depot.run("cutover", "--check")
+        depot.cut_over_and_reopen_source()
+
+        assert execute_on(depot.get_tenant_url(), "SELECT owner::text FROM item") == [("app",)]
+        assert "has all data" in depot.run("cutover", "--back")
+
+
+def test_statements_of_the_manual_end_the_reverse_subscription(shared_cluster):
+    statements = (REPOSITORY / "docs/import.md").read_text().split("```sql")[-1].split("```")[0]
+    with start_source(shared_cluster) as depot:
+        depot.run("import", "--follow")
+        depot.run("cutover", "--reverse")
+        url = depot.get_tenant_url()
+        [(name,)] = execute_on(url, "SELECT pubname FROM pg_publication")
+        for statement in statements.strip().splitlines():
+            execute_on(url, statement.replace("SLOT", name))
+
+        query = (
+            "SELECT slot_name FROM pg_replication_slots UNION SELECT rolname FROM pg_roles WHERE rolname ~ 'reverse'"
+        )
+        assert execute_on(url, query) == []
