@@ -8,6 +8,7 @@
 #include "catalog/catalog_cache.h"
 #include "pageserver/fair_pool.h"
 #include "pageserver/options.h"
+#include "pageserver/remote/family.h"
 #include "pageserver/store/view_reader.h"
 #include "pageserver/swap_priority.h"
 #include "runtime/metrics.h"
@@ -15,6 +16,7 @@
 namespace baton::pageserver {
 
 class Distributor;
+class TenantTemplate;
 
 /// What the timelines of one page server share. Thread-safe; lives until the process exits.
 /// Each kind of blocking work has its own pool, so that an object storage outage or a long compaction
@@ -29,6 +31,8 @@ struct Context {
   catalog::CatalogCache* catalog = nullptr;
   catalog::EtcdClient* etcd = nullptr;
   Distributor* distributor = nullptr;
+  TenantTemplate* tenant_template = nullptr;
+  MemberCheck check_members;
   /// As node::CatalogProof::check_current.
   std::function<Task<Status>()> prove_catalog;
   const std::filesystem::path timeline_directory;

@@ -15,25 +15,6 @@ bool may_have_inherited_layers(const TenantRecord& tenant) {
          tenant.default_buffers_bytes() == 0;
 }
 
-/// Returns the ACTIVE, SEALED and ARCHIVED timelines that may have inherited layers.
-StatusOr<std::map<uint64_t, catalog::TenantPtr>> list_derived_timelines(Context& context) {
-  RETURN_IF_ERROR(context.catalog->refresh());
-  std::map<uint64_t, catalog::TenantPtr> records;
-  for (const catalog::TenantPtr& tenant : context.catalog->list_tenants()) {
-    if (tenant->state() == TenantRecord::ACTIVE || tenant->has_history_end())
-      records[tenant->timeline()] = tenant;
-    const TenantRecord& replaced = tenant->abandoned_record();
-    if (replaced.has_history_end()) records[replaced.timeline()] = {tenant, &replaced};
-  }
-  ASSIGN_OR_RETURN(const auto deletions, catalog::read_deletions(*context.etcd));
-  for (const proto::Deletion& deletion : deletions) {
-    if (deletion.tenant().has_history_end())
-      records[deletion.tenant().timeline()] = std::make_shared<TenantRecord>(deletion.tenant());
-  }
-  std::erase_if(records, [](const auto& entry) { return !may_have_inherited_layers(*entry.second); });
-  return records;
-}
-
 bool has_all_shards(const std::set<ShardKey>& members, const TenantRecord& tenant) {
   for (ShardId shard{0, static_cast<uint32_t>(tenant.shards_size())}; shard.index < shard.count;
        ++shard.index) {
@@ -44,11 +25,41 @@ bool has_all_shards(const std::set<ShardKey>& members, const TenantRecord& tenan
 
 }  // namespace
 
-Status FamilyCheck::check_members(TimelineId family) {
-  ASSIGN_OR_RETURN(const auto records, list_derived_timelines(context_));
-  ASSIGN_OR_RETURN(const std::set<ShardKey> members, list_family_members(*context_.objects, family));
-  for (const auto& [timeline, tenant] : records) {
-    if (has_all_shards(members, *tenant)) continue;
+StatusOr<std::shared_ptr<const FamilyCheck::Records>> FamilyCheck::list_timelines() {
+  // During an outage of etcd, refresh would occupy the threads that upload.
+  if (!context_.catalog->is_current()) return absl::UnavailableError("the catalog does not follow etcd");
+  const TimePoint start_time = Clock::now();
+  RETURN_IF_ERROR(context_.catalog->refresh());
+  const proto::CatalogSnapshot header = context_.catalog->get_header();
+  const std::pair<uint64_t, int64_t> version(header.restore_count(), header.tenant_revision());
+  {
+    const std::lock_guard lock(mutex_);
+    if (records_ && records_version_ == version && start_time < records_time_ + max_deletion_list_age_)
+      return records_;
+  }
+  Records records;
+  for (const catalog::TenantPtr& tenant : context_.catalog->list_tenants()) {
+    if (tenant->state() == TenantRecord::ACTIVE || tenant->has_history_end())
+      records[tenant->timeline()] = tenant;
+    const TenantRecord& replaced = tenant->abandoned_record();
+    if (replaced.has_history_end()) records[replaced.timeline()] = {tenant, &replaced};
+  }
+  ASSIGN_OR_RETURN(const auto deletions, catalog::read_deletions(*context_.etcd));
+  for (const proto::Deletion& deletion : deletions) {
+    if (deletion.tenant().has_history_end())
+      records[deletion.tenant().timeline()] = std::make_shared<TenantRecord>(deletion.tenant());
+  }
+  const std::lock_guard lock(mutex_);
+  absl::erase_if(families_, [&](const auto& entry) { return !records.contains(entry.first); });
+  records_version_ = version;
+  records_time_ = start_time;
+  return records_ = std::make_shared<const Records>(std::move(records));
+}
+
+Status FamilyCheck::check_members(TimelineId family, const std::set<ShardKey>& active_members) {
+  ASSIGN_OR_RETURN(const auto records, list_timelines());
+  for (const auto& [timeline, tenant] : *records) {
+    if (has_all_shards(active_members, *tenant)) continue;
     ASSIGN_OR_RETURN(const TimelineId own_family, find_family(*tenant));
     if (own_family != TimelineId() && own_family != family) continue;
     ASSIGN_OR_RETURN(const catalog::TimelineRecord current,
@@ -60,12 +71,12 @@ Status FamilyCheck::check_members(TimelineId family) {
         "flush or purge that tenant",
         TimelineId(timeline), tenant->name(), family);
   }
-  const std::lock_guard lock(mutex_);
-  absl::erase_if(families_, [&](const auto& entry) { return !records.contains(entry.first); });
   return OkStatus();
 }
 
 StatusOr<TimelineId> FamilyCheck::find_family(const TenantRecord& tenant) {
+  if (tenant.family() != 0) return TimelineId(tenant.family());
+  if (!may_have_inherited_layers(tenant)) return TimelineId(tenant.timeline());
   {
     const std::lock_guard lock(mutex_);
     if (const auto entry = families_.find(tenant.timeline()); entry != families_.end()) return entry->second;

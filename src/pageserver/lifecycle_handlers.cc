@@ -4,7 +4,7 @@
 #include "pageserver/read_handlers.h"
 #include "pageserver/remote/branch.h"
 #include "pageserver/remote/family.h"
-#include "pageserver/remote/restoration.h"
+#include "pageserver/timeline/missing_shards.h"
 #include "pageserver/timeline/shard_archival.h"
 #include "pageserver/timeline_handlers.h"
 #include "protocol/object_access.pb.h"
@@ -54,8 +54,9 @@ class LifecycleHandlers {
                            "cannot retire shard_count={}: timeline {} has {} shards", request.shard_count(),
                            timeline, tenant->shards_size());
     }
-    CO_RETURN_IF_ERROR(co_await context_.upload_pool.run(
-        timeline, [&] { return delete_shards(*context_.objects, timeline, request.shard_count()); }));
+    CO_RETURN_IF_ERROR(co_await context_.upload_pool.run(timeline, [&] {
+      return delete_shards(*context_.objects, context_.check_members, timeline, request.shard_count());
+    }));
     co_return proto::Empty();
   }
 
@@ -80,9 +81,10 @@ class LifecycleHandlers {
     const TimelineId family(request.family());
     proto::DeleteTimelineReply reply;
     const auto delete_objects = [&]() -> Status {
-      ASSIGN_OR_RETURN(const TimelineId unrecorded_family,
-                       sweep_timeline(*context_.objects, timeline, family,
-                                      [&] { return family_check_.check_members(family); }));
+      ASSIGN_OR_RETURN(
+          const TimelineId unrecorded_family,
+          sweep_timeline(*context_.objects, std::bind_front(&FamilyCheck::check_members, &family_check_),
+                         timeline, family));
       reply.set_unrecorded_family(unrecorded_family.value);
       if (unrecorded_family != TimelineId()) return OkStatus();
       RETURN_IF_ERROR(log_client::WalArchive(context_.objects, timeline).remove_below(Lsn(UINT64_MAX)));
@@ -142,10 +144,7 @@ class LifecycleHandlers {
       co_return make_error(StatusCode::kOutOfRange, "the time is before the creation of tenant {}",
                            source->name());
     }
-    if (source) {
-      CO_RETURN_IF_ERROR(co_await context_.upload_pool.run(
-          timeline, [&] { return restore_split_shards(*context_.objects, *source); }));
-    }
+    if (source) CO_RETURN_IF_ERROR(co_await recreate_missing_shards(&context_, node_.client.get(), source));
     std::vector<ShardKey> keys = {{timeline, {0, shard_count}}};
     CO_ASSIGN_OR_RETURN(auto start_lsns, co_await create_manifests(keys, source, point));
     CO_ASSIGN_OR_RETURN(const Lsn start_lsn, start_lsns.front());
@@ -162,9 +161,26 @@ class LifecycleHandlers {
                              timeline, start_lsn, *shard_lsn);
       }
     }
+    co_return co_await context_.upload_pool.run(timeline,
+                                                [&] { return describe_timeline(request, shard_count); });
+  }
+
+  /// Blocks.
+  StatusOr<proto::TimelineCreated> describe_timeline(const proto::CreateTimelineRequest& request,
+                                                     uint32_t shard_count) {
+    ASSIGN_OR_RETURN(
+        const StoredManifest stored,
+        read_active_manifest(*context_.objects, {TimelineId(request.timeline()), {0, shard_count}}));
     proto::TimelineCreated reply;
-    reply.set_start_lsn(start_lsn.value);
-    co_return reply;
+    reply.set_start_lsn(stored.manifest.start_lsn());
+    reply.set_family(stored.manifest.family());
+    // The source's log may never have committed source_tail_wal.
+    if (request.source_timeline() != 0 && reply.start_lsn() > request.source_lsn()) return reply;
+    proto::TimelineOrigin& origin = *reply.mutable_origin();
+    origin.set_timeline(request.timeline());
+    origin.set_source_timeline(request.source_timeline());
+    if (request.source_timeline() == 0) origin.set_template_id(get_template_id(stored.manifest));
+    return reply;
   }
 
   /// Returns null for a tenant that starts from the template.
@@ -192,7 +208,7 @@ class LifecycleHandlers {
   Context& context_;
   Registry& registry_;
   TenantTemplate& template_;
-  FamilyCheck family_check_{context_};
+  FamilyCheck family_check_{context_, /*max_deletion_list_age=*/0s};
   SweepGuard sweep_guard_{context_};
 };
 

@@ -6,6 +6,7 @@
 #include "node/object_storage.h"
 #include "pageserver/backup/backup_handlers.h"
 #include "pageserver/distribution/distributor.h"
+#include "pageserver/family_check.h"
 #include "pageserver/read_handlers.h"
 #include "pageserver/store/postgres_redo.h"
 #include "pageserver/stored_ends_handler.h"
@@ -16,6 +17,8 @@ namespace baton::pageserver {
 namespace {
 
 constexpr Duration kSweepInterval = 1s;
+/// Every busy shard deletes layers, and each would otherwise read all deletion records from etcd.
+constexpr Duration kMaxDeletionListAge = 10s;
 
 class PageServer final : public node::Service {
  public:
@@ -35,6 +38,9 @@ class PageServer final : public node::Service {
     context_->etcd = &*node.etcd;
     context_->prove_catalog = [this, &node] { return run_on(node.executor, prove_catalog(&node)); };
     template_ = std::make_unique<TenantTemplate>(context_->storage, runtime, node.data_directory / "initdb");
+    context_->tenant_template = template_.get();
+    context_->check_members = std::bind_front(&FamilyCheck::check_members,
+                                              std::make_shared<FamilyCheck>(*context_, kMaxDeletionListAge));
     distributor_ = std::make_unique<Distributor>(
         *context_, node::start_event_loops("ps-feed", options_.ingest_thread_count),
         node.secret.get_cluster_credential());

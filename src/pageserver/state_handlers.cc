@@ -46,7 +46,7 @@ Task<Status> wait_for_ingester(TimelinePtr timeline, Lsn lsn) {
 
 namespace {
 
-Task<Status> upload_through(TimelinePtr timeline, Lsn lsn) {
+Task<Status> upload_through(TimelinePtr timeline, Lsn lsn, bool checks_history) {
   CO_RETURN_IF_ERROR(co_await wait_for_ingester(timeline, lsn));
   const Lsn end_lsn = std::min(lsn, timeline->ingester->get_record_end_lsn());
   // Nothing else would notice a rollback if there is nothing to upload.
@@ -64,7 +64,13 @@ Task<Status> upload_through(TimelinePtr timeline, Lsn lsn) {
       Clock::now() + kFlushTimeout);
   if (is_uploaded()) {
     const Status status = co_await timeline->context.upload_pool.run(timeline->key.timeline, [&] {
-      return restore_missing_layers(timeline->context.layers, timeline->key);
+      // The position that a loss of current layers reports depends on the history's layers.
+      LayerStore& layers = timeline->context.layers;
+      const Status history_status =
+          checks_history ? restore_history_layers(layers, timeline->key) : OkStatus();
+      Status current_status = restore_missing_layers(layers, timeline->key);
+      current_status.Update(history_status);
+      return current_status;
     });
     // A split may have retired the shard meanwhile.
     co_return absl::IsNotFound(status) ? make_error(StatusCode::kUnavailable, "{}", status) : status;
@@ -223,7 +229,7 @@ class StateHandlers {
     proto::TimelineStatus status;
     CO_RETURN_IF_ERROR(
         co_await run_on_timeline(key, Lsn(request.lsn()), [&](TimelinePtr timeline) -> Task<Status> {
-          CO_RETURN_IF_ERROR(co_await upload_through(timeline, Lsn(request.lsn())));
+          CO_RETURN_IF_ERROR(co_await upload_through(timeline, Lsn(request.lsn()), request.checks_history()));
           status = get_status(*timeline);
           co_return OkStatus();
         }));

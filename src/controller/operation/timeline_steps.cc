@@ -41,6 +41,8 @@ void adopt_successor(TenantRecord& tenant, const Observations& observations) {
   tenant.set_postgres_major_version(successor.postgres_major_version());
   tenant.set_timeline(successor.timeline());
   tenant.set_start_lsn(successor.start_lsn());
+  tenant.set_family(successor.family());
+  *tenant.mutable_origin() = successor.origin();
   tenant.set_created_at_us(observations.time_us);
   *tenant.mutable_inherited_verifiers() = successor.inherited_verifiers();
   *tenant.mutable_keepers() = successor.keepers();

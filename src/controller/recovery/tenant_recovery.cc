@@ -140,6 +140,8 @@ Task<Status> create_successor_timeline(Cluster* cluster, const Records* records,
                       co_await cluster->call_any_pageserver<proto::TimelineCreated>(
                           *records->tenant, observations->timeline_request, kBranchTimeout));
   observations->plan.set_start_lsn(branch.start_lsn());
+  observations->plan.set_family(branch.family());
+  *observations->plan.mutable_origin() = branch.origin();
   co_return OkStatus();
 }
 

@@ -190,6 +190,8 @@ Task<Status> create_first_timeline(Cluster* cluster, const Records* /*records*/,
                                                  observations->source.value_or(tenant),
                                                  observations->timeline_request, kCreateTimelineTimeout));
     tenant.set_start_lsn(timeline.start_lsn());
+    tenant.set_family(timeline.family());
+    *tenant.mutable_origin() = timeline.origin();
     co_return OkStatus();
   });
   co_return add_context(status, fmt::format("cannot create tenant {:?}", tenant.name()));

@@ -14,20 +14,32 @@ constexpr Duration kCommitTimeout = 20s;
 constexpr Duration kFlushTimeout = 30min;
 /// Each attempt rereads the placement, so a flush follows a failover.
 constexpr Duration kAttemptTimeout = 15s;
+/// The check of a long history can exceed kAttemptTimeout, so each such attempt doubles the timeout.
+constexpr Duration kMaxAttemptTimeout = 4min;
 /// A shard with lost data searches the manifests of the other shards once a second.
 constexpr Duration kSharedLayerDiscoveryDelay = 5s;
 /// An outage of object storage delays a move, a split and a restore by these.
 constexpr Duration kManifestCheckTimeout = 5s;
 constexpr Duration kRollbackRepairTimeout = 20s;
 
-/// Fails if the owner has meanwhile ingested more than `max_backlog_bytes` beyond its uploaded layers.
-Task<Status> upload_shard(Cluster* cluster, proto::TenantRecord tenant, int shard_index, Lsn lsn,
-                          Duration timeout, uint64_t max_backlog_bytes = UINT64_MAX) {
+/// Precedes the last intact position in the DataLoss errors of page servers.
+constexpr std::string_view kIntactPositionPrefix = "from lsn=";
+
+proto::FlushTimelineRequest make_flush_request(const proto::TenantRecord& tenant, int shard_index, Lsn lsn,
+                                               bool checks_history) {
   proto::FlushTimelineRequest request;
   request.set_timeline(tenant.timeline());
   request.mutable_shard()->set_index(shard_index);
   request.mutable_shard()->set_count(tenant.shards_size());
   request.set_lsn(lsn.value);
+  request.set_checks_history(checks_history);
+  return request;
+}
+
+/// Fails if the owner has meanwhile ingested more than `max_backlog_bytes` beyond its uploaded layers.
+Task<Status> upload_shard(Cluster* cluster, proto::TenantRecord tenant, proto::FlushTimelineRequest request,
+                          Duration timeout, uint64_t max_backlog_bytes = UINT64_MAX) {
+  const auto shard_index = static_cast<int>(request.shard().index());
   const std::string& owner_id = tenant.shards(shard_index).pageservers(0);
   CO_ASSIGN_OR_RETURN(const auto status,
                       co_await cluster->call_node<proto::TimelineStatus>(owner_id, request, timeout));
@@ -39,31 +51,33 @@ Task<Status> upload_shard(Cluster* cluster, proto::TenantRecord tenant, int shar
                        owner_id, backlog_bytes, shard_index, max_backlog_bytes);
 }
 
-Task<Status> attempt_flush(Cluster* cluster, proto::TenantRecord original, Lsn lsn) {
+/// Returns the maximum for an error that names no position.
+Lsn parse_intact_position(const Status& error) {
+  std::string_view text(error.message().data(), error.message().size());
+  const size_t offset = text.rfind(kIntactPositionPrefix);
+  if (offset == std::string_view::npos) return Lsn(UINT64_MAX);
+  text.remove_prefix(offset + kIntactPositionPrefix.size());
+  return parse_lsn(text.substr(0, text.find_first_not_of("0123456789ABCDEF/"))).value_or(Lsn(UINT64_MAX));
+}
+
+Task<Status> attempt_flush(Cluster* cluster, proto::TenantRecord original, Lsn lsn, Duration* timeout) {
   CO_ASSIGN_OR_RETURN(const proto::TenantRecord tenant,
                       co_await cluster->read_active_tenant(original.name()));
   if (tenant.timeline() != original.timeline()) co_return make_missing_tenant_error(original.name());
   std::vector<Task<Status>> uploads;
   uploads.push_back(upload_log(cluster, tenant, lsn));
   for (int index = 0; index < tenant.shards_size(); ++index)
-    uploads.push_back(upload_shard(cluster, tenant, index, lsn, kAttemptTimeout));
+    uploads.push_back(upload_shard(
+        cluster, tenant, make_flush_request(tenant, index, lsn, /*checks_history=*/true), *timeout));
   std::vector<Status> statuses = co_await await_all(std::move(uploads));
+  if (std::ranges::any_of(statuses, absl::IsDeadlineExceeded))
+    *timeout = std::min(2 * *timeout, kMaxAttemptTimeout);
+  // Only the lowest position is intact in all shards.
+  std::ranges::stable_sort(statuses, {}, parse_intact_position);
   // A shard that is still uploading may restore layers that another one has reported as lost.
   std::ranges::stable_partition(statuses, [](const Status& status) { return !absl::IsDataLoss(status); });
   for (const Status& status : statuses) CO_RETURN_IF_ERROR(status);
   co_return co_await check_log_is_current(cluster, tenant);
-}
-
-Task<Status> flush_within(Cluster* cluster, proto::TenantRecord tenant, Duration timeout) {
-  CO_ASSIGN_OR_RETURN(const Lsn commit_lsn, co_await log_client::find_current_commit_lsn(
-                                                cluster->node.client.get(), TimelineId(tenant.timeline()),
-                                                tenant.keepers(), kCommitTimeout));
-  const TimePoint deadline = Clock::now() + timeout;
-  const auto flush_shards = [&] { return attempt_flush(cluster, tenant, commit_lsn); };
-  const Status status = co_await retry_until(deadline, flush_shards);
-  if (!absl::IsDataLoss(status) || tenant.shards_size() == 1) co_return status;
-  co_await sleep_for(kSharedLayerDiscoveryDelay);
-  co_return co_await retry_until(deadline, flush_shards);
 }
 
 Task<StatusOr<std::vector<ShardCheck>>> check_shards(Cluster* cluster, proto::TenantRecord tenant) {
@@ -79,6 +93,40 @@ Task<StatusOr<std::vector<ShardCheck>>> check_shards(Cluster* cluster, proto::Te
   co_return checks;
 }
 
+/// Lets the followers repair their shards and upload the missing layers that they have cached.
+Task<> upload_from_followers(Cluster* cluster, proto::TenantRecord tenant, TimePoint deadline) {
+  const auto wait_for_repairs = [&]() -> Task<Status> {
+    co_return (co_await check_shards(cluster, tenant)).status();
+  };
+  (co_await retry_until(deadline, wait_for_repairs)).IgnoreError();
+  std::vector<Task<std::vector<StatusOr<proto::TimelineStatus>>>> uploads;
+  for (int index = 0; index < tenant.shards_size(); ++index) {
+    const auto& node_ids = tenant.shards(index).pageservers();
+    uploads.push_back(cluster->call_live_nodes<proto::TimelineStatus>(
+        NodeIds(node_ids.begin() + 1, node_ids.end()),
+        make_flush_request(tenant, index, Lsn(), /*checks_history=*/true), kAttemptTimeout));
+  }
+  co_await await_all(std::move(uploads));
+}
+
+Task<Status> flush_within(Cluster* cluster, proto::TenantRecord tenant, Duration timeout) {
+  CO_ASSIGN_OR_RETURN(const Lsn commit_lsn, co_await log_client::find_current_commit_lsn(
+                                                cluster->node.client.get(), TimelineId(tenant.timeline()),
+                                                tenant.keepers(), kCommitTimeout));
+  const TimePoint deadline = Clock::now() + timeout;
+  Duration attempt_timeout = kAttemptTimeout;
+  const auto flush_shards = [&] { return attempt_flush(cluster, tenant, commit_lsn, &attempt_timeout); };
+  const Status status = co_await retry_until(deadline, flush_shards);
+  if (!absl::IsDataLoss(status)) co_return status;
+  co_await upload_from_followers(cluster, tenant, deadline);
+  // A branch may need layers or WAL that only the nodes of its source have.
+  const catalog::TenantPtr source =
+      cluster->node.catalog->find_tenant(TimelineId(tenant.origin().source_timeline()));
+  if (source) (co_await flush_within(cluster, *source, kRollbackRepairTimeout)).IgnoreError();
+  if (source || tenant.shards_size() > 1) co_await sleep_for(kSharedLayerDiscoveryDelay);
+  co_return co_await retry_until(deadline, flush_shards);
+}
+
 }  // namespace
 
 Task<Status> upload_ingested_pages(Cluster* cluster, proto::TenantRecord tenant, Duration timeout,
@@ -87,7 +135,9 @@ Task<Status> upload_ingested_pages(Cluster* cluster, proto::TenantRecord tenant,
   std::vector<Task<Status>> uploads;
   for (int index = 0; index < tenant.shards_size(); ++index) {
     if (const std::optional<Lsn> lsn = checks[index].owner_ingested_lsn)
-      uploads.push_back(upload_shard(cluster, tenant, index, *lsn, timeout, max_backlog_bytes));
+      uploads.push_back(upload_shard(cluster, tenant,
+                                     make_flush_request(tenant, index, *lsn, /*checks_history=*/false),
+                                     timeout, max_backlog_bytes));
   }
   for (const Status& status : co_await await_all(std::move(uploads))) CO_RETURN_IF_ERROR(status);
   co_return OkStatus();

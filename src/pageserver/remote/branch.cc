@@ -1,10 +1,13 @@
 #include "pageserver/remote/branch.h"
 
+#include <spdlog/spdlog.h>
+
 #include <ranges>
 
 #include "log_client/log_reader.h"
 #include "pageserver/remote/family.h"
 #include "pageserver/remote/history.h"
+#include "pageserver/remote/intact_runs.h"
 #include "pageserver/store/compaction.h"
 #include "pageserver/store/merge_cursor.h"
 #include "wal/ingest/ingester.h"
@@ -59,7 +62,7 @@ StatusOr<std::unique_ptr<wal::Ingester>> restore_ingester(const Context& context
                                                           const proto::Manifest& parent, BranchPoint point,
                                                           proto::Manifest& child) {
   const Lsn cutoff_lsn(parent.cutoff_lsn());
-  if (point.lsn < cutoff_lsn) {
+  if (point.lsn < cutoff_lsn && !point.is_repetition) {
     return make_error(StatusCode::kOutOfRange,
                       "lsn={} is before the source's retained history, which starts at {}", point.lsn,
                       cutoff_lsn);
@@ -75,6 +78,14 @@ StatusOr<std::unique_ptr<wal::Ingester>> restore_ingester(const Context& context
   return wal::Ingester::restore(snapshot.bytes);
 }
 
+/// Falls back to read_intact_manifest only if the snapshot is missing.
+StatusOr<proto::Manifest> read_available_manifest(ObjectStore& objects, const ShardKey& key) {
+  StatusOr<StoredManifest> stored = read_active_manifest(objects, key);
+  if (is_snapshot_missing(stored.status())) return read_intact_manifest(objects, key);
+  RETURN_IF_ERROR(stored.status());
+  return std::move(stored->manifest);
+}
+
 /// Returns the ingester at `position`, up to which the `parent` shard must be uploaded.
 StatusOr<std::unique_ptr<wal::Ingester>> restore_sealed_ingester(const Context& context,
                                                                  const proto::SealedPosition& position,
@@ -82,11 +93,12 @@ StatusOr<std::unique_ptr<wal::Ingester>> restore_sealed_ingester(const Context& 
                                                                  const proto::Manifest& parent) {
   const Lsn end_lsn(position.lsn());
   const ShardKey sealed_key{parent_key.timeline, {position.shard_index(), parent_key.shard.count}};
-  ASSIGN_OR_RETURN(const StoredManifest sealed, read_active_manifest(*context.objects, sealed_key));
-  HistoryReader sealed_history(*context.objects, sealed.manifest);
+  ASSIGN_OR_RETURN(const proto::Manifest sealed, read_available_manifest(*context.objects, sealed_key));
+  HistoryReader sealed_history(*context.objects, sealed);
   ASSIGN_OR_RETURN(const ViewReader::Value snapshot,
                    SealReader(context.storage, sealed_key, sealed_history).read_value(kSnapshotKey, end_lsn));
-  if (snapshot.lsn != end_lsn || get_uploaded_lsn(parent) < end_lsn) {
+  ASSIGN_OR_RETURN(const RunInfoList runs, HistoryReader(*context.objects, parent).read_runs(end_lsn));
+  if (snapshot.lsn != end_lsn || Lsn(runs.rbegin()->end_lsn()) != end_lsn) {
     return make_error(StatusCode::kDataLoss, "{} or {} is not uploaded up to lsn={}", to_string(sealed_key),
                       to_string(parent_key), end_lsn);
   }
@@ -180,6 +192,8 @@ struct BranchShard {
   ShardKey key;
   StoredManifest stored;
   std::optional<TailBuilder> builder;
+  /// The source's runs at the branch point are not intact, so it starts from earlier ones.
+  bool omits_runs = false;
 };
 
 /// Decodes the source's WAL once for all shards.
@@ -274,7 +288,7 @@ Task<Status> replay_source_wal(Context* context, log_client::LogReader* reader, 
 StatusOr<Lsn> read_highest_cutoff_lsn(ObjectStore& objects, ShardKey key) {
   Lsn lsn;
   for (key.shard.index = 0; key.shard.index < key.shard.count; ++key.shard.index) {
-    ASSIGN_OR_RETURN(const StoredManifest stored, read_active_manifest(objects, key));
+    ASSIGN_OR_RETURN(const StoredManifest stored, read_manifest_or_header(objects, to_string(key)));
     lsn = std::max(lsn, Lsn(stored.manifest.cutoff_lsn()));
   }
   return lsn;
@@ -302,41 +316,123 @@ Task<StatusOr<Lsn>> find_lsn_at_time(Context* context, log_client::LogReader* re
   co_return std::max(scanner.ingester->get_last_transaction_end_lsn(), cutoff_lsn);
 }
 
-/// Joins the family, and inherits the runs up to a sealed position. Replaces a time in `point` by its LSN.
+/// Inherits the runs of `parent` up to a sealed position. Replaces a time in `point` by its LSN.
+Task<Status> inherit_runs(Context* context, log_client::LogReader* reader, ShardKey parent_key,
+                          const proto::Manifest* parent, BranchPoint* point, BranchShard* shard) {
+  const ShardKey key = shard->key;
+  if (point->time_us) {
+    CO_ASSIGN_OR_RETURN(point->lsn,
+                        co_await find_lsn_at_time(context, reader, key.timeline, parent_key, parent, *point));
+    point->time_us.reset();
+  }
+  CO_ASSIGN_OR_RETURN(auto ingester, co_await context->download_pool.run(key.timeline, [&] {
+    return restore_ingester(*context, parent_key, *parent, *point, shard->stored.manifest);
+  }));
+  shard->builder.emplace(*context, key, shard->stored.manifest, std::move(ingester));
+  co_return OkStatus();
+}
+
+/// Like start_inheritance, but a `parent` whose snapshot cannot be rebuilt is returned without runs. Blocks.
+StatusOr<Inheritance> join_source_family(ObjectStore& objects, const ShardKey& key,
+                                         const ShardKey& parent_key) {
+  StatusOr<Inheritance> inheritance = start_inheritance(objects, key, parent_key);
+  if (!is_snapshot_missing(inheritance.status())) return inheritance;
+  ASSIGN_OR_RETURN(const StoredManifest header, read_manifest_or_header(objects, to_string(parent_key)));
+  ASSIGN_OR_RETURN(StoredManifest child, join_family(objects, TimelineId(header.manifest.family()), key));
+  return Inheritance{std::move(child), {}};
+}
+
+/// Returns whether the runs that `child` has inherited lack a layer. A branch at the end of `parent` keeps
+/// them unless WAL replaces them, so that a damaged tenant can still be recovered and undeleted. Blocks.
+StatusOr<bool> should_omit_runs(ObjectStore& objects, const ShardKey& parent_key,
+                                const proto::Manifest& parent, const BranchPoint& point,
+                                const proto::Manifest& child) {
+  const bool is_at_end = std::min(point.lsn, point.tail_lsn) >= get_uploaded_lsn(parent);
+  if (is_at_end && point.sealed_position.lsn() != 0) return false;
+  ASSIGN_OR_RETURN(const LayerInfos absent_infos, find_absent_layers(objects, child.runs()));
+  if (absent_infos.empty()) return false;
+  spdlog::warn("object storage lacks {}, which {} lists", absent_infos.begin()->first, to_string(parent_key));
+  if (!is_at_end) return true;
+  const StatusOr<proto::Manifest> intact = read_intact_manifest(objects, parent_key);
+  if (absl::IsDataLoss(intact.status())) return false;
+  RETURN_IF_ERROR(intact.status());
+  ASSIGN_OR_RETURN(const Lsn wal_end_lsn,
+                   find_archived_wal_end(objects, parent_key.timeline, get_uploaded_lsn(*intact)));
+  return wal_end_lsn >= get_uploaded_lsn(child);
+}
+
+/// Joins the family, and inherits the source's intact runs. Replaces a time in `point` by its LSN.
 Task<Status> start_shard(Context* context, log_client::LogReader* reader, catalog::TenantPtr source,
                          BranchPoint* point, BranchShard* shard) {
   const ShardKey key = shard->key;
   const auto source_count = static_cast<uint32_t>(source->shards_size());
   const ShardKey parent_key{TimelineId(source->timeline()), {key.shard.index % source_count, source_count}};
+  ObjectStore& objects = *context->objects;
   FairPool& pool = context->download_pool;
   CO_ASSIGN_OR_RETURN(Inheritance inheritance, co_await pool.run(key.timeline, [&] {
-    return start_inheritance(*context->objects, key, parent_key);
+    return join_source_family(objects, key, parent_key);
   }));
   shard->stored = std::move(inheritance.child);
-  proto::Manifest& manifest = shard->stored.manifest;
-  if (manifest.state() == proto::Manifest::ACTIVE) co_return OkStatus();
+  if (shard->stored.manifest.state() == proto::Manifest::ACTIVE) co_return OkStatus();
 
-  if (point->time_us) {
-    CO_ASSIGN_OR_RETURN(point->lsn, co_await find_lsn_at_time(context, reader, key.timeline, parent_key,
-                                                              &inheritance.parent, *point));
-    point->time_us.reset();
+  proto::Manifest& parent = inheritance.parent;
+  // Only a repetition can follow a split of the source, whose later layers lack pages of this shard.
+  const std::optional<ShardId> required_shard =
+      source_count > key.shard.count ? std::optional(key.shard) : std::nullopt;
+  shard->omits_runs = parent.runs().empty() || required_shard;
+  if (!shard->omits_runs) {
+    const Status status = co_await inherit_runs(context, reader, parent_key, &parent, point, shard);
+    shard->omits_runs = absl::IsNotFound(status) || absl::IsDataLoss(status);
+    if (!shard->omits_runs) {
+      CO_RETURN_IF_ERROR(status);
+      CO_ASSIGN_OR_RETURN(shard->omits_runs, co_await pool.run(key.timeline, [&] {
+        return should_omit_runs(objects, parent_key, parent, *point, shard->stored.manifest);
+      }));
+    }
   }
-  CO_ASSIGN_OR_RETURN(auto ingester, co_await pool.run(key.timeline, [&] {
-    return restore_ingester(*context, parent_key, inheritance.parent, *point, manifest);
-  }));
-  shard->builder.emplace(*context, key, manifest, std::move(ingester));
+  if (shard->omits_runs) {
+    CO_ASSIGN_OR_RETURN(parent, co_await pool.run(key.timeline, [&] {
+      return read_intact_manifest(objects, parent_key, required_shard);
+    }));
+    CO_RETURN_IF_ERROR(co_await inherit_runs(context, reader, parent_key, &parent, point, shard));
+  }
   if (point->sealed_position.lsn() == 0) co_return OkStatus();
-  co_return co_await context->upload_pool.run(key.timeline, [&] {
-    return shard->builder->skip_to(point->sealed_position, parent_key, inheritance.parent);
-  });
+  co_return co_await context->upload_pool.run(
+      key.timeline, [&] { return shard->builder->skip_to(point->sealed_position, parent_key, parent); });
+}
+
+/// Returns a shard of `source` that has a run that ends at `lsn`, or a position with lsn=0. Blocks.
+proto::SealedPosition find_sealed_position(ObjectStore& objects, const proto::TenantRecord& source, Lsn lsn) {
+  proto::SealedPosition position;
+  const auto shard_count = static_cast<uint32_t>(source.shards_size());
+  for (ShardId shard{0, shard_count}; shard.index < shard_count; ++shard.index) {
+    const StatusOr<proto::Manifest> manifest =
+        read_intact_manifest(objects, {TimelineId(source.timeline()), shard});
+    if (!manifest.ok() || std::ranges::count(manifest->runs(), lsn.value, &proto::RunInfo::end_lsn) == 0)
+      continue;
+    position.set_lsn(lsn.value);
+    position.set_shard_index(shard.index);
+    break;
+  }
+  return position;
+}
+
+Status explain_omitted_runs(const std::vector<BranchShard>& shards, const Status& status) {
+  if (std::ranges::none_of(shards, &BranchShard::omits_runs)) return status;
+  return add_context(
+      status,
+      "object storage lacks layers of the source at that point. `tenant flush` uploads those that "
+      "a page server has, and names the intact positions");
 }
 
 /// Returns the shard's start LSN. Blocks.
-StatusOr<Lsn> finish_shard(ObjectStore& objects, BranchShard& shard) {
+StatusOr<Lsn> finish_shard(ObjectStore& objects, BranchShard& shard, const BranchPoint& point) {
   proto::Manifest& manifest = shard.stored.manifest;
   if (!shard.builder) return Lsn(manifest.start_lsn());
   RETURN_IF_ERROR(shard.builder->seal());
   const Lsn start_lsn = get_uploaded_lsn(manifest);
+  if (point.is_repetition && start_lsn != point.lsn)
+    return make_error(StatusCode::kDataLoss, "the source's WAL has no record that ends at lsn={}", point.lsn);
   manifest.set_start_lsn(start_lsn.value);
   manifest.set_cutoff_lsn(start_lsn.value);
   manifest.set_reclaimed_lsn(start_lsn.value);
@@ -361,7 +457,8 @@ Task<StatusOr<std::vector<StatusOr<Lsn>>>> create_branch_shards(Context* context
     shards[index].key = keys[index];
     starts.push_back(start_shard(context, &reader, source, &point, &shards[index]));
   }
-  for (const Status& status : co_await await_all(std::move(starts))) CO_RETURN_IF_ERROR(status);
+  for (const Status& status : co_await await_all(std::move(starts)))
+    CO_RETURN_IF_ERROR(explain_omitted_runs(shards, status));
 
   TailSplitter splitter{.shards = shards};
   for (const BranchShard& shard : shards) {
@@ -371,15 +468,24 @@ Task<StatusOr<std::vector<StatusOr<Lsn>>>> create_branch_shards(Context* context
       splitter.ingester = ingester.clone();
   }
   if (splitter.ingester) {
-    CO_RETURN_IF_ERROR(co_await replay_source_wal(context, &reader, &splitter, source_timeline,
-                                                  keys.front().timeline, point));
+    const Status status = co_await replay_source_wal(context, &reader, &splitter, source_timeline,
+                                                     keys.front().timeline, point);
+    // Shards seal at different positions. Without the WAL, one shard's ingest state serves the others.
+    if (!status.ok() && source->shards_size() > 1 && point.sealed_position.lsn() == 0) {
+      point.sealed_position = co_await context->download_pool.run(
+          keys.front().timeline, [&] { return find_sealed_position(*context->objects, *source, point.lsn); });
+      if (point.sealed_position.lsn() != 0)
+        co_return co_await create_branch_shards(context, client, keys, source, point);
+    }
+    CO_RETURN_IF_ERROR(explain_omitted_runs(shards, status));
   }
 
   std::vector<Task<StatusOr<Lsn>>> finishes;
   finishes.reserve(shards.size());
   for (BranchShard& shard : shards) {
-    finishes.push_back(context->upload_pool.run(
-        shard.key.timeline, [context, &shard] { return finish_shard(*context->objects, shard); }));
+    finishes.push_back(context->upload_pool.run(shard.key.timeline, [context, &shard, &point] {
+      return finish_shard(*context->objects, shard, point);
+    }));
   }
   co_return co_await await_all(std::move(finishes));
 }

@@ -21,12 +21,15 @@ struct BranchPoint {
   std::string_view tail_wal;
   /// Forced recovery: no WAL below it is read. Its lsn is 0 otherwise.
   proto::SealedPosition sealed_position;
+  /// The branch has existed, and must start exactly at `lsn`, which may be below the source's retention.
+  bool is_repetition = false;
 };
 
 /// Creates those of `keys` that do not exist as a copy-on-write branch of `source`, and returns the start LSN
 /// of each. A shard inherits the source's uploaded runs up to a sealed position and gets one run of its own,
-/// from the WAL between there and `point`. The source's page servers take no part. `keys` have one timeline
-/// and shard count, and a point with a time allows only one. `client` belongs to the caller's event loop.
+/// from the WAL between there and `point`. WAL also replaces runs that lack a layer. The source's page
+/// servers take no part. `keys` have one timeline and shard count, and a point with a time allows only one.
+/// `client` belongs to the caller's event loop.
 Task<StatusOr<std::vector<StatusOr<Lsn>>>> create_branch_shards(Context* context, rpc::Client* client,
                                                                 std::vector<ShardKey> keys,
                                                                 catalog::TenantPtr source, BranchPoint point);

@@ -147,7 +147,8 @@ class DeletionSimulation {
     tenant.shard_count *= 2;
     replace_owners(tenant);
     retry_operation([&] {
-      return delete_shards(store_, tenant.timeline, parent_count, family_.draw_creation_cutoff_time_us());
+      return delete_shards(store_, accept_members, tenant.timeline, parent_count,
+                           family_.draw_creation_cutoff_time_us());
     });
   }
 
@@ -166,7 +167,7 @@ class DeletionSimulation {
     TimelineId& recorded_family = tombstone_families_[timeline];
     retry_operation([&]() -> Status {
       ASSIGN_OR_RETURN(const TimelineId unrecorded_family,
-                       sweep_timeline(store_, timeline, recorded_family, OkStatus,
+                       sweep_timeline(store_, accept_members, timeline, recorded_family,
                                       family_.draw_creation_cutoff_time_us()));
       if (unrecorded_family == TimelineId()) return OkStatus();
       // Otherwise the controller fails before it stores the family.

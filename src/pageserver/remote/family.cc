@@ -67,10 +67,12 @@ StatusOr<std::optional<proto::Manifest>> read_member_manifest(ObjectStore& objec
 
 /// Visits the manifest of each ACTIVE member whose name starts with `member_prefix`. A member may pass what
 /// it needs to a new member and then drop it, so the listing is repeated until it shows no unvisited member.
-Status visit_member_manifests(ObjectStore& objects, TimelineId family, const std::string& member_prefix,
-                              int64_t cutoff_time_us,
-                              absl::FunctionRef<Status(const proto::Manifest&)> visit) {
+/// Returns the ACTIVE members.
+StatusOr<std::set<ShardKey>> visit_member_manifests(ObjectStore& objects, TimelineId family,
+                                                    const std::string& member_prefix, int64_t cutoff_time_us,
+                                                    absl::FunctionRef<Status(const proto::Manifest&)> visit) {
   std::set<ShardKey> visited_members;
+  std::set<ShardKey> active_members;
   for (bool has_new_member = true; has_new_member;) {
     has_new_member = false;
     ASSIGN_OR_RETURN(const std::set<ShardKey> members, list_members(objects, family, member_prefix));
@@ -78,23 +80,27 @@ Status visit_member_manifests(ObjectStore& objects, TimelineId family, const std
       if (!visited_members.insert(member).second) continue;
       has_new_member = true;
       ASSIGN_OR_RETURN(const auto manifest, read_member_manifest(objects, member, cutoff_time_us));
-      if (manifest) RETURN_IF_ERROR(visit(*manifest));
+      if (!manifest) continue;
+      active_members.insert(member);
+      RETURN_IF_ERROR(visit(*manifest));
     }
   }
-  return OkStatus();
+  return active_members;
 }
 
 /// Unlike visit_member_manifests, lists the members once and ignores those in state CREATING.
-Status visit_active_manifests(ObjectStore& objects, TimelineId family,
-                              absl::FunctionRef<Status(const proto::Manifest&)> visit) {
+StatusOr<std::set<ShardKey>> visit_active_manifests(ObjectStore& objects, TimelineId family,
+                                                    absl::FunctionRef<Status(const proto::Manifest&)> visit) {
   ASSIGN_OR_RETURN(const std::set<ShardKey> members, list_members(objects, family, {}));
+  std::set<ShardKey> active_members;
   for (const ShardKey& member : members) {
     const StatusOr<StoredManifest> stored = read_active_manifest(objects, member);
     if (absl::IsNotFound(stored.status()) || is_snapshot_missing(stored.status())) continue;
     RETURN_IF_ERROR(stored.status());
+    active_members.insert(member);
     RETURN_IF_ERROR(visit(stored->manifest));
   }
-  return OkStatus();
+  return active_members;
 }
 
 /// Lists the layers and history objects.
@@ -242,17 +248,21 @@ StatusOr<StoredManifest> activate_manifest(ObjectStore& objects, const ShardKey&
   return absl::IsFailedPrecondition(result.status()) ? read_active_manifest(objects, key) : result;
 }
 
-Status remove_unreferenced_objects(ObjectStore& objects, TimelineId family,
+Status remove_unreferenced_objects(ObjectStore& objects, const MemberCheck& check_members, TimelineId family,
                                    const std::vector<std::string>& keys, int64_t cutoff_time_us) {
   if (keys.empty()) return OkStatus();
   DeletionCandidates candidates(objects);
   for (const std::string& key : keys) RETURN_IF_ERROR(candidates.add_object(key));
   const auto withdraw_references = std::bind_front(&DeletionCandidates::withdraw_references, &candidates);
-  RETURN_IF_ERROR(visit_member_manifests(objects, family, {}, cutoff_time_us, withdraw_references));
+  ASSIGN_OR_RETURN(std::set<ShardKey> active_members,
+                   visit_member_manifests(objects, family, {}, cutoff_time_us, withdraw_references));
   // A member may have unlinked a withdrawn layer since, and left it to a member that still listed the history
   // object. That one cannot find the layer once the history object is deleted.
-  if (candidates.restore_withdrawn_layers())
-    RETURN_IF_ERROR(visit_member_manifests(objects, family, {}, cutoff_time_us, withdraw_references));
+  if (candidates.restore_withdrawn_layers()) {
+    ASSIGN_OR_RETURN(active_members,
+                     visit_member_manifests(objects, family, {}, cutoff_time_us, withdraw_references));
+  }
+  if (!candidates.get_keys().empty()) RETURN_IF_ERROR(check_members(family, active_members));
   return candidates.remove_objects();
 }
 
@@ -263,8 +273,8 @@ StatusOr<std::set<std::string>> find_unlisted_layers(ObjectStore& objects, Timel
     if (!is_template_object(key)) RETURN_IF_ERROR(candidates.add_object(key));
   }
   RETURN_IF_ERROR(visit_active_manifests(objects, family, [&](const proto::Manifest& manifest) {
-    return candidates.withdraw_references(manifest);
-  }));
+                    return candidates.withdraw_references(manifest);
+                  }).status());
   return candidates.get_keys();
 }
 
@@ -276,9 +286,9 @@ StatusOr<bool> is_family_member(ObjectStore& objects, TimelineId family, const S
 StatusOr<std::vector<proto::Manifest>> read_active_manifests(ObjectStore& objects, TimelineId family) {
   std::vector<proto::Manifest> manifests;
   RETURN_IF_ERROR(visit_active_manifests(objects, family, [&](const proto::Manifest& manifest) {
-    manifests.push_back(manifest);
-    return OkStatus();
-  }));
+                    manifests.push_back(manifest);
+                    return OkStatus();
+                  }).status());
   return manifests;
 }
 
@@ -286,24 +296,26 @@ StatusOr<std::map<uint64_t, std::set<std::string>>> list_layer_keys_by_id(Object
                                                                           TimelineId family) {
   std::map<uint64_t, std::set<std::string>> keys_by_id;
   RETURN_IF_ERROR(visit_active_manifests(objects, family, [&](const proto::Manifest& manifest) {
-    for (const proto::RunInfo& run : manifest.runs()) {
-      for (const proto::LayerInfo& layer : run.layers()) keys_by_id[layer.id()].insert(layer.object_key());
-    }
-    return OkStatus();
-  }));
+                    for (const proto::RunInfo& run : manifest.runs()) {
+                      for (const proto::LayerInfo& layer : run.layers())
+                        keys_by_id[layer.id()].insert(layer.object_key());
+                    }
+                    return OkStatus();
+                  }).status());
   return keys_by_id;
 }
 
-Status remove_late_uploads(ObjectStore& objects, TimelineId family, const ShardKey& member) {
+Status remove_late_uploads(ObjectStore& objects, const MemberCheck& check_members, TimelineId family,
+                           const ShardKey& member) {
   ASSIGN_OR_RETURN(const auto manifest, read_member_manifest(objects, member, get_creation_cutoff_time_us()));
   // The deletion has yet to list the shard's layers.
   if (manifest) return OkStatus();
   ASSIGN_OR_RETURN(const auto keys, list_uploads(objects, member));
-  return remove_unreferenced_objects(objects, family, keys);
+  return remove_unreferenced_objects(objects, check_members, family, keys);
 }
 
-StatusOr<TimelineId> sweep_timeline(ObjectStore& objects, TimelineId timeline, TimelineId recorded_family,
-                                    const std::function<Status()>& check_members, int64_t cutoff_time_us) {
+StatusOr<TimelineId> sweep_timeline(ObjectStore& objects, const MemberCheck& check_members,
+                                    TimelineId timeline, TimelineId recorded_family, int64_t cutoff_time_us) {
   ASSIGN_OR_RETURN(std::set<ShardKey> shards, list_shards(objects, timeline));
   if (recorded_family == TimelineId()) {
     for (const ShardKey& shard : shards) {
@@ -314,19 +326,24 @@ StatusOr<TimelineId> sweep_timeline(ObjectStore& objects, TimelineId timeline, T
     return TimelineId();
   }
   if (!shards.empty()) {
-    RETURN_IF_ERROR(check_members());
-    RETURN_IF_ERROR(delete_shards(objects, timeline, std::nullopt, cutoff_time_us));
+    // A missing branch is created again from this timeline's manifests, so the check precedes the tombstones.
+    ASSIGN_OR_RETURN(
+        const std::set<ShardKey> active_members,
+        visit_active_manifests(objects, recorded_family, [](const proto::Manifest&) { return OkStatus(); }));
+    RETURN_IF_ERROR(check_members(recorded_family, active_members));
+    RETURN_IF_ERROR(delete_shards(objects, check_members, timeline, std::nullopt, cutoff_time_us));
     ASSIGN_OR_RETURN(shards, list_shards(objects, timeline));
   }
-  for (const ShardKey& shard : shards) RETURN_IF_ERROR(remove_late_uploads(objects, recorded_family, shard));
+  for (const ShardKey& shard : shards)
+    RETURN_IF_ERROR(remove_late_uploads(objects, check_members, recorded_family, shard));
   ASSIGN_OR_RETURN(const auto members, list_members(objects, recorded_family, fmt::format("{}/", timeline)));
   for (const ShardKey& member : members)
     RETURN_IF_ERROR(objects.remove({get_member_key(recorded_family, member)}));
   return TimelineId();
 }
 
-Status delete_shards(ObjectStore& objects, TimelineId timeline, std::optional<uint32_t> shard_count,
-                     int64_t cutoff_time_us) {
+Status delete_shards(ObjectStore& objects, const MemberCheck& check_members, TimelineId timeline,
+                     std::optional<uint32_t> shard_count, int64_t cutoff_time_us) {
   ASSIGN_OR_RETURN(const auto listing, objects.list(fmt::format("{}/shard-", timeline)));
   TimelineId family = timeline;
   std::vector<std::string> manifest_keys;
@@ -345,8 +362,8 @@ Status delete_shards(ObjectStore& objects, TimelineId timeline, std::optional<ui
     ASSIGN_OR_RETURN(const auto uploaded_keys, list_uploads(objects, *member));
     layer_keys.insert(uploaded_keys.begin(), uploaded_keys.end());
   }
-  RETURN_IF_ERROR(
-      remove_unreferenced_objects(objects, family, {layer_keys.begin(), layer_keys.end()}, cutoff_time_us));
+  RETURN_IF_ERROR(remove_unreferenced_objects(objects, check_members, family,
+                                              {layer_keys.begin(), layer_keys.end()}, cutoff_time_us));
 
   // The manifests go last, because only they name the family.
   ASSIGN_OR_RETURN(const auto members, list_members(objects, family, fmt::format("{}/", timeline)));
@@ -361,12 +378,14 @@ Status delete_shards(ObjectStore& objects, TimelineId timeline, std::optional<ui
 
 StatusOr<Lsn> find_reclaimed_lsn(ObjectStore& objects, TimelineId family, TimelineId timeline) {
   std::optional<uint64_t> reclaimed_lsn;
-  RETURN_IF_ERROR(visit_member_manifests(objects, family, fmt::format("{}/", timeline),
-                                         get_creation_cutoff_time_us(), [&](const proto::Manifest& manifest) {
-                                           reclaimed_lsn = std::min(reclaimed_lsn.value_or(UINT64_MAX),
-                                                                    manifest.reclaimed_lsn());
-                                           return OkStatus();
-                                         }));
+  RETURN_IF_ERROR(
+      visit_member_manifests(objects, family, fmt::format("{}/", timeline), get_creation_cutoff_time_us(),
+                             [&](const proto::Manifest& manifest) {
+                               reclaimed_lsn =
+                                   std::min(reclaimed_lsn.value_or(UINT64_MAX), manifest.reclaimed_lsn());
+                               return OkStatus();
+                             })
+          .status());
   return Lsn(reclaimed_lsn.value_or(0));
 }
 

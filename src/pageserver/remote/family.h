@@ -14,6 +14,10 @@
 /// object, the last one deletes it. All functions block.
 namespace baton::pageserver {
 
+/// Precedes every deletion of layers. Fails if the catalog has a shard of `family` that is not among
+/// `active_members`: an older copy of the bucket can lack a member that needs those layers.
+using MemberCheck = std::function<Status(TimelineId family, const std::set<ShardKey>& active_members)>;
+
 /// A creation can outlive the deletion of its timeline, so deleters abort one that started before this time.
 /// That makes it fail, and loses nothing whatever the clocks say.
 int64_t get_creation_cutoff_time_us();
@@ -39,7 +43,7 @@ StatusOr<StoredManifest> activate_manifest(ObjectStore& objects, const ShardKey&
 
 /// Deletes those of `keys`, and of the layers of history objects among them, that no member lists. The caller
 /// has committed the manifest that unlinks them. Returns Unavailable while a member is being created.
-Status remove_unreferenced_objects(ObjectStore& objects, TimelineId family,
+Status remove_unreferenced_objects(ObjectStore& objects, const MemberCheck& check_members, TimelineId family,
                                    const std::vector<std::string>& keys,
                                    int64_t cutoff_time_us = get_creation_cutoff_time_us());
 
@@ -56,20 +60,20 @@ StatusOr<std::map<uint64_t, std::set<std::string>>> list_layer_keys_by_id(Object
                                                                           TimelineId family);
 
 /// Deletes the layers that `member` uploaded after its manifest was deleted.
-Status remove_late_uploads(ObjectStore& objects, TimelineId family, const ShardKey& member);
+Status remove_late_uploads(ObjectStore& objects, const MemberCheck& check_members, TimelineId family,
+                           const ShardKey& member);
 
 /// Fences and deletes the shards of `timeline`, or only those of `shard_count`, with every layer that
 /// no other member needs. Idempotent.
-Status delete_shards(ObjectStore& objects, TimelineId timeline,
+Status delete_shards(ObjectStore& objects, const MemberCheck& check_members, TimelineId timeline,
                      std::optional<uint32_t> shard_count = std::nullopt,
                      int64_t cutoff_time_us = get_creation_cutoff_time_us());
 
 /// Deletes the shards of a PURGED `timeline` and their late uploads, and returns 0. Only its manifests name
 /// its family, which later sweeps need. So if `recorded_family` is 0 and one exists, this only returns that
 /// family.
-/// `check_members` must succeed before any layer is deleted.
-StatusOr<TimelineId> sweep_timeline(ObjectStore& objects, TimelineId timeline, TimelineId recorded_family,
-                                    const std::function<Status()>& check_members,
+StatusOr<TimelineId> sweep_timeline(ObjectStore& objects, const MemberCheck& check_members,
+                                    TimelineId timeline, TimelineId recorded_family,
                                     int64_t cutoff_time_us = get_creation_cutoff_time_us());
 
 /// Returns the lowest reclaimed_lsn among the shards of `timeline`.

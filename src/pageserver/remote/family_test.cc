@@ -44,13 +44,13 @@ TEST(FamilyDeletionTest, RemovesLayerThatMembersUnlinkDuringTheDeletionOfItsHist
   store.trigger_key = get_manifest_key(to_string(history_member));
   store.handle_read = [&] {
     replace_manifest(layer_member, empty_manifest);
-    ASSERT_OK(remove_unreferenced_objects(store, family, {layer_key}));
+    ASSERT_OK(remove_unreferenced_objects(store, accept_members, family, {layer_key}));
     replace_manifest(history_member, empty_manifest);
   };
 
   // A third member deletes first, then history_member.
-  ASSERT_OK(remove_unreferenced_objects(store, family, {history_key}));
-  ASSERT_OK(remove_unreferenced_objects(store, family, {history_key}));
+  ASSERT_OK(remove_unreferenced_objects(store, accept_members, family, {history_key}));
+  ASSERT_OK(remove_unreferenced_objects(store, accept_members, family, {history_key}));
 
   EXPECT_EQ(store.get(layer_key, std::nullopt).status().code(), StatusCode::kNotFound);
 }

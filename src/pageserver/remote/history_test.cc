@@ -66,11 +66,11 @@ TEST_F(HistoryTest, SourceKeepsLayersThatOnlyABranchsHistoryObjectLists) {
       get_value(read_history(*bucket_, branch.stored.manifest.history(0).object_key()));
 
   ASSERT_OK(shard_.collect_garbage());
-  ASSERT_OK(delete_shards(*bucket_, kKey.timeline));
+  ASSERT_OK(delete_shards(*bucket_, accept_members, kKey.timeline));
 
   EXPECT_THAT(list_objects(to_string(kKey)),
               testing::UnorderedElementsAreArray(get_layer_keys(history.runs())));
-  ASSERT_OK(delete_shards(*bucket_, kBranchKey.timeline));
+  ASSERT_OK(delete_shards(*bucket_, accept_members, kBranchKey.timeline));
   EXPECT_THAT(list_objects(), IsEmpty());
 }
 
@@ -81,8 +81,9 @@ TEST_F(HistoryTest, UnreadableHistoryOfAMemberPostponesDeletion) {
   ASSERT_OK(bucket_->put(history_key, "damaged"));
   const auto objects = list_objects();
 
-  EXPECT_EQ(remove_unreferenced_objects(*bucket_, kKey.timeline, {keys.begin(), keys.end()}).code(),
-            StatusCode::kUnavailable);
+  EXPECT_EQ(
+      remove_unreferenced_objects(*bucket_, accept_members, kKey.timeline, {keys.begin(), keys.end()}).code(),
+      StatusCode::kUnavailable);
   EXPECT_EQ(list_objects(), objects);
 }
 
@@ -92,11 +93,12 @@ TEST_F(HistoryTest, SplitShardsInheritHistoryObjectsAndTheLastDeletesThem) {
   const ShardKey child_key{kKey.timeline, {get_shard_index(make_page_key(0), 2), 2}};
   for (const uint32_t index : {0, 1}) ASSERT_OK(create_split_shard(*bucket_, {kKey.timeline, {index, 2}}));
 
-  ASSERT_OK(delete_shards(*bucket_, kKey.timeline, 1));
+  ASSERT_OK(delete_shards(*bucket_, accept_members, kKey.timeline, 1));
 
   create_branch(child_key, kBranchKey, old_lsn);
   expect_cold_content(kBranchKey, old_lsn);
-  for (const ShardKey& key : {kKey, kBranchKey}) ASSERT_OK(delete_shards(*bucket_, key.timeline));
+  for (const ShardKey& key : {kKey, kBranchKey})
+    ASSERT_OK(delete_shards(*bucket_, accept_members, key.timeline));
   EXPECT_THAT(list_objects(), IsEmpty());
 }
 

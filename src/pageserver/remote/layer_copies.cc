@@ -11,14 +11,6 @@ const std::string& get_original_key(const proto::LayerInfo& info) {
   return info.original_key().empty() ? info.object_key() : info.original_key();
 }
 
-/// A layer lacks the pages that its writer did not store.
-bool has_all_pages(const proto::LayerInfo& info, ShardId shard) {
-  if (info.covers_all_shards() || is_template_object(get_original_key(info))) return true;
-  const std::optional<ShardKey> writer = parse_shard_key(get_original_key(info));
-  return writer && writer->shard.count != 0 && writer->shard.count <= shard.count &&
-         shard.index % writer->shard.count == writer->shard.index;
-}
-
 /// Whether the state at the end of `run` is a state of `timeline`. A repair by version 0.1.0 recorded no
 /// original_key, so a key proves that only up to its LSN.
 bool ends_in_timeline(const proto::RunInfo& run, TimelineId timeline) {
@@ -33,6 +25,13 @@ void rename_layer(proto::LayerInfo& info, const std::string& object_key) {
   if (object_key == info.object_key()) return;
   if (info.original_key().empty()) info.set_original_key(info.object_key());
   info.set_object_key(object_key);
+}
+
+bool has_all_pages(const proto::LayerInfo& info, ShardId shard) {
+  if (info.covers_all_shards() || is_template_object(get_original_key(info))) return true;
+  const std::optional<ShardKey> writer = parse_shard_key(get_original_key(info));
+  return writer && writer->shard.count != 0 && writer->shard.count <= shard.count &&
+         shard.index % writer->shard.count == writer->shard.index;
 }
 
 RunWriter::LayerHandler make_seal_handler(LayerStore& layers, const Memtable& memtable) {

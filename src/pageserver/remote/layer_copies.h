@@ -12,6 +12,9 @@ namespace baton::pageserver {
 /// Changes the object key, and keeps the first one in `original_key`.
 void rename_layer(proto::LayerInfo& info, const std::string& object_key);
 
+/// A layer lacks the pages that its writer did not store.
+bool has_all_pages(const proto::LayerInfo& info, ShardId shard);
+
 /// Like make_syncer, and sets `covers_all_shards`. `memtable` is frozen, and was filled from WAL.
 RunWriter::LayerHandler make_seal_handler(LayerStore& layers, const Memtable& memtable);
 

@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_map.h>
 #include <absl/strings/numbers.h>
 
+#include <algorithm>
 #include <future>
 #include <set>
 
@@ -20,7 +21,7 @@ constexpr uint64_t kMaxOutlineBytes = 256 * kMiB;
 constexpr int kMaxReaderThreadCount = 32;
 
 /// Sets `size_bytes` from listings, so that a missing layer is found before any layer is read.
-Status read_layer_sizes(ObjectStore& objects, proto::LayerList& layers) {
+Status read_layer_sizes(ObjectStore& objects, proto::LayerList& layers, MissingLayers missing_layers) {
   std::set<std::string> prefixes;
   for (const proto::LayerInfo& info : layers.layers())
     prefixes.insert(info.object_key().substr(0, info.object_key().rfind('/') + 1));
@@ -31,9 +32,9 @@ Status read_layer_sizes(ObjectStore& objects, proto::LayerList& layers) {
   }
   for (proto::LayerInfo& info : *layers.mutable_layers()) {
     const auto entry = sizes_by_key.find(info.object_key());
-    if (entry == sizes_by_key.end())
+    if (entry != sizes_by_key.end()) info.set_size_bytes(entry->second);
+    if (is_outline(info) && missing_layers == MissingLayers::kFail)
       return make_error(StatusCode::kDataLoss, "{} is missing", info.object_key());
-    info.set_size_bytes(entry->second);
   }
   return OkStatus();
 }
@@ -55,7 +56,8 @@ Status complete_outline(ObjectStore& objects, proto::LayerInfo& info) {
   const uint64_t index_bytes = LayerIndex::get_encoded_bytes(footer);
   info.set_index_offset(info.size_bytes() - index_bytes);
   ASSIGN_OR_RETURN(const std::string encoded_index, read_bytes(info.index_offset(), index_bytes));
-  info.set_index_crc(compute_layer_crc(id, encoded_index));
+  // The outlines of release 0.2.0 have no index_crc.
+  if (info.index_crc() == 0) info.set_index_crc(compute_layer_crc(id, encoded_index));
   const StatusOr<LayerIndex> index = LayerIndex::decode(info, encoded_index);
   if (!index.ok() || index->get_block_count() == 0) return damage;
   for (size_t block = 0; block < index->get_block_count(); ++block)
@@ -82,27 +84,30 @@ void set_layer_outlines(proto::LayerList layers, proto::Manifest& edit) {
     info.clear_size_bytes();
     info.clear_raw_bytes();
     info.clear_index_offset();
-    info.clear_index_crc();
   }
   edit.set_layer_outlines(compress_bytes(layers.SerializeAsString()));
 }
 
-StatusOr<proto::LayerList> read_outlined_layers(ObjectStore& objects, const proto::Manifest& edit) {
+StatusOr<proto::LayerList> read_outlined_layers(ObjectStore& objects, const proto::Manifest& edit,
+                                                MissingLayers missing_layers) {
   std::string content;
   RETURN_IF_ERROR(decompress_bytes(edit.layer_outlines(), kMaxOutlineBytes, content));
   proto::LayerList layers;
   if (!layers.ParseFromString(content)) return absl::DataLossError("layer_outlines is no valid LayerList");
-  RETURN_IF_ERROR(read_layer_sizes(objects, layers));
+  RETURN_IF_ERROR(read_layer_sizes(objects, layers, missing_layers));
   const auto complete_outlines = [&](int first_index) -> Status {
-    for (int index = first_index; index < layers.layers_size(); index += kMaxReaderThreadCount)
-      RETURN_IF_ERROR(complete_outline(objects, *layers.mutable_layers(index)));
+    for (int index = first_index; index < layers.layers_size(); index += kMaxReaderThreadCount) {
+      if (!is_outline(layers.layers(index)))
+        RETURN_IF_ERROR(complete_outline(objects, *layers.mutable_layers(index)));
+    }
     return OkStatus();
   };
   std::vector<std::future<Status>> results(std::min(kMaxReaderThreadCount, layers.layers_size()));
   for (size_t index = 0; index < results.size(); ++index)
     results[index] = std::async(std::launch::async, complete_outlines, static_cast<int>(index));
   for (std::future<Status>& result : results) RETURN_IF_ERROR(result.get());
-  if (compute_crc32c(layers.SerializeAsString()) != edit.referenced_layers_crc())
+  if (std::ranges::none_of(layers.layers(), is_outline) &&
+      compute_crc32c(layers.SerializeAsString()) != edit.referenced_layers_crc())
     return absl::DataLossError("the index of a layer is damaged: the layers fail referenced_layers_crc");
   return layers;
 }

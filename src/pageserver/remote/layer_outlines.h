@@ -10,9 +10,18 @@ namespace baton::pageserver {
 /// `layers` are the layers of the references of `edit`, in that order.
 void set_layer_outlines(proto::LayerList layers, proto::Manifest& edit);
 
+/// What read_outlined_layers does if a layer is missing.
+enum class MissingLayers {
+  kFail,
+  /// Leaves that layer an outline.
+  kSkip,
+};
+
+inline bool is_outline(const proto::LayerInfo& info) { return info.size_bytes() == 0; }
+
 /// Returns the argument of set_layer_outlines, with three requests per layer. Returns DataLoss if one of the
-/// layers is missing or damaged. Blocks.
+/// layers is damaged. Blocks.
 StatusOr<proto::LayerList> read_outlined_layers(object_store::ObjectStore& objects,
-                                                const proto::Manifest& edit);
+                                                const proto::Manifest& edit, MissingLayers missing_layers);
 
 }  // namespace baton::pageserver

@@ -113,7 +113,7 @@ Status rebuild_manifest(ObjectStore& objects, const std::string& prefix) {
   ASSIGN_OR_RETURN(StoredManifest stored, read_manifest_object(objects, prefix));
   const std::string snapshot_key = stored.manifest.snapshot_key();
   if (snapshot_key.empty()) return OkStatus();
-  Status status = expand_edit_from_layers(objects, stored.manifest);
+  Status status = expand_edit_from_layers(objects, stored.manifest, MissingLayers::kFail);
   // A NotFound of a layer must not pass for a missing manifest.
   if (absl::IsDataLoss(status) || absl::IsNotFound(status)) {
     return make_missing_snapshot_error(prefix, snapshot_key,
@@ -236,6 +236,14 @@ StatusOr<StoredManifest> read_manifest_or_header(ObjectStore& objects, const std
   header.manifest.clear_pending_runs();
   take_references(header.manifest);
   return header;
+}
+
+StatusOr<StoredManifest> read_incomplete_manifest(ObjectStore& objects, const std::string& prefix) {
+  ASSIGN_OR_RETURN(StoredManifest stored, read_manifest_object(objects, prefix));
+  if (stored.manifest.state() != proto::Manifest::ACTIVE || stored.manifest.snapshot_key().empty())
+    return make_error(StatusCode::kUnavailable, "{} has just been replaced", get_manifest_key(prefix));
+  RETURN_IF_ERROR(expand_edit_from_layers(objects, stored.manifest, MissingLayers::kSkip));
+  return stored;
 }
 
 StatusOr<StoredManifest> read_active_manifest(ObjectStore& objects, const ShardKey& key,

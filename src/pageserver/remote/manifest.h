@@ -94,6 +94,9 @@ StatusOr<StoredManifest> read_manifest(ObjectStore& objects, const std::string& 
 bool is_snapshot_missing(const Status& status);
 /// Like read_manifest, but rebuilds nothing: returns a manifest whose snapshot is missing without its runs.
 StatusOr<StoredManifest> read_manifest_or_header(ObjectStore& objects, const std::string& prefix);
+/// For a manifest whose snapshot cannot be rebuilt. Its missing layers are outlines, so check_manifest has
+/// not passed, and the result must not be stored.
+StatusOr<StoredManifest> read_incomplete_manifest(ObjectStore& objects, const std::string& prefix);
 /// Returns NotFound unless the manifest is ACTIVE, or the error of check_not_rolled_back. With `known`, a
 /// missing snapshot is a rollback too.
 StatusOr<StoredManifest> read_active_manifest(ObjectStore& objects, const ShardKey& key,

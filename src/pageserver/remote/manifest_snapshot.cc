@@ -5,8 +5,6 @@
 #include <utility>
 #include <vector>
 
-#include "pageserver/remote/layer_outlines.h"
-
 namespace baton::pageserver {
 namespace {
 
@@ -105,8 +103,9 @@ google::protobuf::RepeatedPtrField<proto::LayerReference> take_references(proto:
   return std::exchange(*edit.mutable_layer_references(), {});
 }
 
-Status expand_edit_from_layers(object_store::ObjectStore& objects, proto::Manifest& edit) {
-  ASSIGN_OR_RETURN(proto::LayerList layers, read_outlined_layers(objects, edit));
+Status expand_edit_from_layers(object_store::ObjectStore& objects, proto::Manifest& edit,
+                               MissingLayers missing_layers) {
+  ASSIGN_OR_RETURN(proto::LayerList layers, read_outlined_layers(objects, edit, missing_layers));
   uint32_t index = 0;
   for (proto::LayerReference& reference : *edit.mutable_layer_references())
     reference.set_snapshot_index(std::exchange(index, index + reference.layer_count()));

@@ -5,6 +5,7 @@
 
 #include "common/status.h"
 #include "object_store/object_store.h"
+#include "pageserver/remote/layer_outlines.h"
 #include "protocol/manifest.pb.h"
 
 namespace baton::pageserver {
@@ -35,8 +36,9 @@ using ManifestSnapshotPtr = std::shared_ptr<const ManifestSnapshot>;
 google::protobuf::RepeatedPtrField<proto::LayerReference> take_references(proto::Manifest& edit);
 
 /// Like ManifestSnapshot::expand_edit, but reads the referenced layers' objects instead of a snapshot.
-/// Returns DataLoss if one is missing or damaged. Blocks.
-Status expand_edit_from_layers(object_store::ObjectStore& objects, proto::Manifest& edit);
+/// Fails as read_outlined_layers does. Blocks.
+Status expand_edit_from_layers(object_store::ObjectStore& objects, proto::Manifest& edit,
+                               MissingLayers missing_layers);
 
 /// Counts the layers of the runs and the pending runs, without references.
 size_t count_listed_layers(const proto::Manifest& manifest);

@@ -4,6 +4,7 @@
 #include "object_store/memory_store.h"
 #include "pageserver/remote/family.h"
 #include "pageserver/remote/manifest_edit.h"
+#include "pageserver/testing/member_check.h"
 
 namespace baton::pageserver {
 namespace {
@@ -83,9 +84,9 @@ TEST_F(ManifestSnapshotTest, MissingSnapshotCountsAsRollbackAndStopsDeletionsBut
 
   EXPECT_TRUE(is_rollback(read_active_manifest(objects_, kShardKey, get_version(stored_.manifest)).status()));
   EXPECT_EQ(read_active_manifest(objects_, kShardKey).status().code(), StatusCode::kDataLoss);
-  EXPECT_FALSE(remove_unreferenced_objects(objects_, kShardKey.timeline, {layer_key}).ok());
+  EXPECT_FALSE(remove_unreferenced_objects(objects_, accept_members, kShardKey.timeline, {layer_key}).ok());
   EXPECT_OK(objects_.get(layer_key).status());
-  ASSERT_OK(delete_shards(objects_, kShardKey.timeline, std::nullopt));
+  ASSERT_OK(delete_shards(objects_, accept_members, kShardKey.timeline, std::nullopt));
   EXPECT_THAT(*objects_.list(""), testing::IsEmpty());
 }
 

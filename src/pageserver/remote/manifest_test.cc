@@ -132,12 +132,12 @@ TEST_F(ManifestTest, BranchOutlivesExpiryAndDeletionOfItsAncestors) {
 
   replace_all_runs();
   for (int attempt = 0; attempt < 2; ++attempt) {
-    ASSERT_OK(delete_shards(*bucket_, kKey.timeline));
-    ASSERT_OK(delete_shards(*bucket_, kBranchKey.timeline));
+    ASSERT_OK(delete_shards(*bucket_, accept_members, kKey.timeline));
+    ASSERT_OK(delete_shards(*bucket_, accept_members, kBranchKey.timeline));
   }
 
   expect_cold_content(kSecondBranchKey, branch_lsn);
-  ASSERT_OK(delete_shards(*bucket_, kSecondBranchKey.timeline));
+  ASSERT_OK(delete_shards(*bucket_, accept_members, kSecondBranchKey.timeline));
   EXPECT_THAT(list_objects(), IsEmpty());
 }
 
@@ -166,7 +166,7 @@ TEST_F(ManifestTest, BranchCreationPostponesDeletions) {
   EXPECT_EQ(shard_.collect_garbage().code(), StatusCode::kUnavailable);
   EXPECT_EQ(list_objects(), objects);
 
-  ASSERT_OK(delete_shards(*bucket_, kBranchKey.timeline));
+  ASSERT_OK(delete_shards(*bucket_, accept_members, kBranchKey.timeline));
   EXPECT_OK(shard_.collect_garbage());
   EXPECT_FALSE(write_manifest(*bucket_, to_string(kBranchKey), stored.manifest, stored.etag).ok());
 }
@@ -178,7 +178,7 @@ TEST_F(ManifestTest, ExpiredCreationIsAbortedAndCanStartAgain) {
   const std::string orphan_key = make_layer_key(to_string(kKey), {}, 1);
   ASSERT_OK(bucket_->put(orphan_key, ""));
 
-  ASSERT_OK(remove_unreferenced_objects(*bucket_, kKey.timeline, {orphan_key}, INT64_MAX));
+  ASSERT_OK(remove_unreferenced_objects(*bucket_, accept_members, kKey.timeline, {orphan_key}, INT64_MAX));
 
   EXPECT_EQ(bucket_->get(orphan_key).status().code(), StatusCode::kNotFound);
   EXPECT_EQ(activate_manifest(*bucket_, kBranchKey, stored).status().code(), StatusCode::kNotFound);
@@ -189,12 +189,12 @@ TEST_F(ManifestTest, ExpiredCreationIsAbortedAndCanStartAgain) {
 
 TEST_F(ManifestTest, DeletionFencesTheOwnerWhichRemovesItsLateUploads) {
   write_run();
-  ASSERT_OK(delete_shards(*bucket_, kKey.timeline));
+  ASSERT_OK(delete_shards(*bucket_, accept_members, kKey.timeline));
 
   write_all_pages(shard_);
   EXPECT_FALSE(shard_.flush().ok());
   EXPECT_EQ(acquire_manifest(*bucket_, kKey, 9).status().code(), StatusCode::kNotFound);
-  ASSERT_OK(remove_late_uploads(*bucket_, kKey.timeline, kKey));
+  ASSERT_OK(remove_late_uploads(*bucket_, accept_members, kKey.timeline, kKey));
 
   EXPECT_THAT(list_objects(), IsEmpty());
 }
@@ -206,7 +206,7 @@ TEST_F(ManifestTest, SplitShardsShareFilesUntilBothHaveRewrittenThem) {
   write_run();
   const std::array keys{ShardKey{kKey.timeline, {0, 2}}, ShardKey{kKey.timeline, {1, 2}}};
   for (const ShardKey& key : keys) ASSERT_OK(create_split_shard(*bucket_, key));
-  ASSERT_OK(delete_shards(*bucket_, kKey.timeline, 1));
+  ASSERT_OK(delete_shards(*bucket_, accept_members, kKey.timeline, 1));
 
   uint64_t page_count = 0;
   for (const ShardKey& key : keys) {

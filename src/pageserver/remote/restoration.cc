@@ -8,37 +8,18 @@
 #include "pageserver/remote/branch.h"
 #include "pageserver/remote/family.h"
 #include "pageserver/remote/history.h"
+#include "pageserver/remote/intact_runs.h"
 #include "pageserver/remote/layer_copies.h"
 #include "pageserver/remote/manifest_edit.h"
 
 namespace baton::pageserver {
 namespace {
 
-/// By object key.
-using LayerInfos = std::map<std::string, proto::LayerInfo>;
-
 /// Returns the layers of the current runs, and of the pending ones, which will become current.
 LayerInfos list_required_layers(const proto::Manifest& manifest) {
   RunInfoList runs = get_inherited_runs(manifest.runs(), get_uploaded_lsn(manifest));
   for (const proto::PendingRun& pending : manifest.pending_runs()) *runs.Add() = pending.run();
-  LayerInfos infos;
-  for (const proto::RunInfo& run : runs) {
-    for (const proto::LayerInfo& info : run.layers()) infos.emplace(info.object_key(), info);
-  }
-  return infos;
-}
-
-/// Leaves those of `infos` that have no object.
-Status erase_stored_layers(ObjectStore& objects, LayerInfos& infos) {
-  // Names sort by LSN, so a listing that starts at the first required one skips most of the history.
-  std::map<std::string, std::string> first_keys_by_prefix;
-  for (const auto& [object_key, info] : infos)
-    first_keys_by_prefix.try_emplace(object_key.substr(0, object_key.rfind('/') + 1), object_key);
-  for (const auto& [prefix, first_key] : first_keys_by_prefix) {
-    ASSIGN_OR_RETURN(const auto listing, objects.list(prefix, first_key.substr(0, first_key.size() - 1)));
-    for (const auto& object : listing) infos.erase(object.key);
-  }
-  return OkStatus();
+  return list_layers(runs);
 }
 
 /// Returns the required layers of the stored manifest of `key` that have no object.
@@ -54,10 +35,10 @@ StatusOr<LayerInfos> find_missing_layers(ObjectStore& objects, const ShardKey& k
   return infos;
 }
 
-/// Returns the missing layers that have no copy. The others keep their names, under which branches may list
-/// them.
-StatusOr<LayerInfos> upload_missing_layers(LayerStore& layers, TimelineId family, const ShardKey& key) {
-  ASSIGN_OR_RETURN(const LayerInfos missing_infos, find_missing_layers(layers.get_objects(), key));
+/// Returns those of `missing_infos` that have no copy. The others keep their names, under which branches may
+/// list them.
+StatusOr<LayerInfos> upload_copies(LayerStore& layers, TimelineId family, const ShardKey& key,
+                                   const LayerInfos& missing_infos) {
   LayerCopies copies(layers, family, key);
   LayerInfos lost_infos;
   for (const auto& [object_key, info] : missing_infos) {
@@ -70,6 +51,12 @@ StatusOr<LayerInfos> upload_missing_layers(LayerStore& layers, TimelineId family
     spdlog::warn("object storage lacked {}, which was uploaded again", object_key);
   }
   return lost_infos;
+}
+
+/// Returns the required layers that are missing and have no copy.
+StatusOr<LayerInfos> upload_missing_layers(LayerStore& layers, TimelineId family, const ShardKey& key) {
+  ASSIGN_OR_RETURN(const LayerInfos missing_infos, find_missing_layers(layers.get_objects(), key));
+  return upload_copies(layers, family, key, missing_infos);
 }
 
 /// Without the member object of `key`, its relatives would delete the layers that they share with it.
@@ -139,14 +126,6 @@ StatusOr<std::vector<std::string>> find_inherited_layers(LayerStore& layers, con
   return keys;
 }
 
-/// Returns false if the manifest of `key` is missing or has another state.
-StatusOr<bool> has_active_manifest(ObjectStore& objects, const ShardKey& key) {
-  const Status status = read_active_manifest(objects, key).status();
-  if (is_snapshot_missing(status)) return true;
-  if (!absl::IsNotFound(status)) RETURN_IF_ERROR(status);
-  return status.ok();
-}
-
 /// Returns the greatest count below that of `key` at which its pages have a shard, or 0.
 StatusOr<uint32_t> find_ancestor_count(ObjectStore& objects, const ShardKey& key) {
   for (uint32_t count = key.shard.count / 2; count > 0; count /= 2) {
@@ -157,7 +136,7 @@ StatusOr<uint32_t> find_ancestor_count(ObjectStore& objects, const ShardKey& key
   return 0;
 }
 
-/// Builds a manifest with the current runs of `known` and the history of `stored`, which ends no later.
+/// Builds a manifest with the intact runs of `known` and the history of `stored`, which ends no later.
 class Restoration {
  public:
   /// `stored_keys` are the layers that need no upload.
@@ -170,78 +149,109 @@ class Restoration {
         stored_keys_(std::move(stored_keys)) {}
 
   StatusOr<proto::Manifest> build_manifest(proto::Manifest known, uint64_t generation) {
-    const Lsn uploaded_lsn = get_uploaded_lsn(known);
     known.set_generation(generation);
-    known.mutable_runs()->DeleteSubrange(0, find_first_restored_run(known));
+    known.mutable_runs()->DeleteSubrange(0, count_runs_in_stored_history(known));
     *known.mutable_unlinked_objects() = stored_.unlinked_objects();
     known.clear_pending_runs();
-    ASSIGN_OR_RETURN(const size_t lost_count, count_lost_layers(known));
-    if (lost_count > 0) {
-      return make_error(StatusCode::kDataLoss, "{} layers up to lsn={} are not on this page server's disk",
-                        lost_count, uploaded_lsn);
+    RETURN_IF_ERROR(find_lost_layers(known.runs()));
+    RunInfoList runs;
+    // An upload can find that a layer's only copy is damaged.
+    for (bool is_uploaded = false; !is_uploaded;) {
+      ASSIGN_OR_RETURN(runs, select_restored_runs(known));
+      RETURN_IF_ERROR(register_family_member(layers_.get_objects(), TimelineId(known.family()), key_));
+      ASSIGN_OR_RETURN(is_uploaded, upload_layers(runs, generation));
     }
-    RETURN_IF_ERROR(register_family_member(layers_.get_objects(), TimelineId(known.family()), key_));
-    for (proto::RunInfo& run : *known.mutable_runs()) RETURN_IF_ERROR(upload_layers(run, generation));
-    RETURN_IF_ERROR(adopt_stored_history(known));
+    // Readers use the manifest's runs, which therefore have no gap.
+    const int first_index = find_chain_start(runs, list_chain_ranges(runs).back());
+    known.mutable_runs()->Assign(runs.begin() + first_index, runs.end());
+    runs.DeleteSubrange(first_index, runs.size() - first_index);
+    RETURN_IF_ERROR(adopt_stored_history(runs, known));
     return known;
   }
 
  private:
-  [[nodiscard]] bool is_stored_or_cached(const proto::LayerInfo& info) const {
-    return stored_keys_.contains(info.object_key()) || copies_.is_cached(info);
+  static int find_chain_start(const RunInfoList& runs, LsnRange chain) {
+    const auto is_first = [&](const proto::RunInfo& run) { return Lsn(run.start_lsn()) == chain.start_lsn; };
+    return static_cast<int>(std::ranges::find_if(runs, is_first) - runs.begin());
   }
 
-  /// Returns the index of the last base run, or of an earlier one if lost runs from before a split or branch
-  /// follow it. A relative may have no other copy of those.
-  [[nodiscard]] int find_first_restored_run(const proto::Manifest& known) const {
-    const int first_index = find_base_run(known.runs(), get_uploaded_lsn(known));
-    bool has_shared_run = false;
-    for (int index = first_index - 1; index >= 0; --index) {
-      const proto::RunInfo& run = known.runs(index);
-      if (!std::ranges::all_of(run.layers(), std::bind_front(&Restoration::is_stored_or_cached, this))) break;
-      has_shared_run |=
-          Lsn(run.end_lsn()) > get_uploaded_lsn(stored_) && find_run_writer(run).value_or(key_) != key_;
-      if (has_shared_run && run.is_base()) return index;
-    }
-    return first_index;
+  /// Counts the runs before the first base run that no stored history object overlaps.
+  [[nodiscard]] int count_runs_in_stored_history(const proto::Manifest& known) const {
+    const uint64_t history_end_lsn = stored_.history().empty() ? 0 : stored_.history().rbegin()->end_lsn();
+    const int last_base_index = find_base_run(known.runs(), get_uploaded_lsn(known));
+    int count = 0;
+    while (count < last_base_index &&
+           (!known.runs(count).is_base() || known.runs(count).end_lsn() < history_end_lsn))
+      ++count;
+    return count;
   }
 
-  StatusOr<size_t> count_lost_layers(const proto::Manifest& manifest) {
-    size_t lost_count = 0;
-    for (const auto& [object_key, info] : list_required_layers(manifest)) {
-      if (is_stored_or_cached(info)) continue;
+  Status find_lost_layers(const RunInfoList& runs) {
+    for (const auto& [object_key, info] : list_layers(runs)) {
+      if (stored_keys_.contains(object_key) || copies_.is_cached(info)) continue;
       ASSIGN_OR_RETURN(const auto copy_keys, copies_.find_object_keys(info));
-      if (copy_keys.empty()) ++lost_count;
-    }
-    return lost_count;
-  }
-
-  Status upload_layers(proto::RunInfo& run, uint64_t generation) {
-    for (proto::LayerInfo& info : *run.mutable_layers()) {
-      if (stored_keys_.contains(info.object_key())) continue;
-      // An object that has the old name may be about to be deleted.
-      const auto [entry, is_new] = new_keys_by_id_.try_emplace(
-          info.id(), make_layer_key(to_string(key_), {Lsn(run.end_lsn()), generation}, info.id()));
-      if (is_new) RETURN_IF_ERROR(copies_.upload_layer(info, entry->second));
-      rename_layer(info, entry->second);
+      if (copy_keys.empty()) lost_ids_.insert(info.id());
     }
     return OkStatus();
   }
 
-  /// The stored runs may end below the manifest's first run. A branch in that gap starts from their end, and
-  /// fails unless the WAL exists.
-  Status adopt_stored_history(proto::Manifest& manifest) {
+  /// Returns the intact chains of `known` that reach the end of the stored runs. A replica may start from
+  /// them, and a relative may have no other copy of those from before a split or a branch.
+  [[nodiscard]] StatusOr<RunInfoList> select_restored_runs(const proto::Manifest& known) const {
+    RunInfoList runs = select_intact_runs(
+        known.runs(), [&](const proto::LayerInfo& info) { return !lost_ids_.contains(info.id()); });
+    const std::vector<LsnRange> chains = list_chain_ranges(runs);
+    if (chains.empty() || chains.back().end_lsn != get_uploaded_lsn(known)) {
+      return make_error(StatusCode::kDataLoss, "{} layers up to lsn={} are not on this page server's disk",
+                        lost_ids_.size(), get_uploaded_lsn(known));
+    }
+    const auto first_chain = std::ranges::find_if(
+        chains, [&](LsnRange chain) { return chain.end_lsn >= get_uploaded_lsn(stored_); });
+    runs.DeleteSubrange(0, find_chain_start(runs, *first_chain));
+    return runs;
+  }
+
+  /// Returns false after it has added a layer to `lost_ids_`.
+  StatusOr<bool> upload_layers(RunInfoList& runs, uint64_t generation) {
+    for (proto::RunInfo& run : runs) {
+      for (proto::LayerInfo& info : *run.mutable_layers()) {
+        if (stored_keys_.contains(info.object_key())) continue;
+        if (!new_keys_by_id_.contains(info.id())) {
+          // An object that has the old name may be about to be deleted.
+          const std::string object_key =
+              make_layer_key(to_string(key_), {Lsn(run.end_lsn()), generation}, info.id());
+          const Status status = copies_.upload_layer(info, object_key);
+          if (absl::IsDataLoss(status)) {
+            lost_ids_.insert(info.id());
+            return false;
+          }
+          RETURN_IF_ERROR(status);
+          new_keys_by_id_[info.id()] = object_key;
+        }
+        rename_layer(info, new_keys_by_id_.at(info.id()));
+      }
+    }
+    return true;
+  }
+
+  /// The stored runs and then `earlier_runs` precede the manifest's runs, with gaps. A branch in a gap starts
+  /// from the end of the runs before it, and fails unless the WAL exists.
+  Status adopt_stored_history(const RunInfoList& earlier_runs, proto::Manifest& manifest) {
     const uint64_t base_lsn = manifest.runs(0).end_lsn();
+    const uint64_t restored_lsn = earlier_runs.empty() ? base_lsn : earlier_runs[0].end_lsn();
     manifest.clear_history();
     for (const proto::HistoryInfo& info : stored_.history()) {
       if (info.end_lsn() <= base_lsn) *manifest.add_history() = info;
     }
     proto::History history;
     for (const proto::RunInfo& run : stored_.runs()) {
-      if (run.start_lsn() >= base_lsn) break;
+      if (run.start_lsn() >= restored_lsn) break;
       *history.add_runs() = run;
-      history.mutable_runs()->rbegin()->set_end_lsn(std::min(run.end_lsn(), base_lsn));
+      history.mutable_runs()->rbegin()->set_end_lsn(std::min(run.end_lsn(), restored_lsn));
     }
+    const RunInfoList replaced_runs(stored_.runs().begin() + history.runs_size(), stored_.runs().end());
+    unlink_layers(manifest, replaced_runs, get_unix_time_us());
+    history.mutable_runs()->MergeFrom(earlier_runs);
     if (!history.runs().empty()) {
       RETURN_IF_ERROR(
           append_history(layers_.get_objects(), key_, history, Lsn(base_lsn), manifest, get_unix_time_us()));
@@ -256,6 +266,7 @@ class Restoration {
   ShardKey key_;
   const proto::Manifest& stored_;
   absl::flat_hash_set<std::string> stored_keys_;
+  absl::flat_hash_set<uint64_t> lost_ids_;
   /// Several runs can list one layer.
   std::map<uint64_t, std::string> new_keys_by_id_;
 };
@@ -353,36 +364,90 @@ Status restore_missing_layers(LayerStore& layers, const ShardKey& key) {
   RETURN_IF_ERROR(restore_membership(layers.get_objects(), family, key));
   ASSIGN_OR_RETURN(const LayerInfos lost_infos, upload_missing_layers(layers, family, key));
   if (lost_infos.empty()) return OkStatus();
-  return make_error(
+  const Status error = make_error(
       StatusCode::kDataLoss,
       "{} layers of {}, such as {}, are neither in object storage nor on this page server's disk, as "
       "when the bucket was replaced by an incomplete copy. Restore those objects",
       lost_infos.size(), to_string(key), lost_infos.begin()->first);
+  return add_intact_position(layers.get_objects(), key, error);
 }
 
-Status restore_split_shards(ObjectStore& objects, const proto::TenantRecord& tenant) {
+Status restore_history_layers(LayerStore& layers, const ShardKey& key) {
+  ObjectStore& objects = layers.get_objects();
+  ASSIGN_OR_RETURN(StoredManifest stored, read_active_manifest(objects, key));
+  ASSIGN_OR_RETURN(const RetainedRuns earlier, read_retained_runs(objects, stored.manifest));
+  LayerInfos missing_infos = list_layers(earlier.runs);
+  RETURN_IF_ERROR(erase_stored_layers(objects, missing_infos));
+  if (missing_infos.empty() && earlier.missing_history.empty()) return OkStatus();
+  // The owner may have replaced and deleted objects since the first read.
+  ASSIGN_OR_RETURN(stored, read_active_manifest(objects, key));
+  ASSIGN_OR_RETURN(const RetainedRuns retained, read_retained_runs(objects, stored.manifest));
+  const LayerInfos listed_infos = list_layers(retained.runs);
+  std::erase_if(missing_infos, [&](const auto& entry) { return !listed_infos.contains(entry.first); });
+  for (const proto::HistoryInfo& info : retained.missing_history) {
+    if (std::ranges::count(earlier.missing_history, info.object_key(), &proto::HistoryInfo::object_key) == 0)
+      return make_error(StatusCode::kUnavailable, "{} has just been replaced", info.object_key());
+  }
+  ASSIGN_OR_RETURN(const LayerInfos lost_infos,
+                   upload_copies(layers, TimelineId(stored.manifest.family()), key, missing_infos));
+  ASSIGN_OR_RETURN(
+      const std::optional<LsnRange> range,
+      find_unreadable_range(objects, key.timeline, retained, lost_infos, Lsn(stored.manifest.cutoff_lsn())));
+  if (!range) return OkStatus();
+  return make_error(
+      StatusCode::kDataLoss,
+      "the current data of {} is in object storage, but its restore points between lsn={} and lsn={} are "
+      "not: "
+      "{} objects, such as {}, are missing, as when the bucket was replaced by an incomplete copy. "
+      "Restore those objects, or wait until that history expires",
+      to_string(key), range->start_lsn, range->end_lsn, lost_infos.size() + retained.missing_history.size(),
+      lost_infos.empty() ? retained.missing_history.front().object_key() : lost_infos.begin()->first);
+}
+
+Status add_intact_position(ObjectStore& objects, const ShardKey& key, const Status& error) {
+  const StatusOr<proto::Manifest> manifest = read_intact_manifest(objects, key);
+  if (!manifest.ok()) return error;
+  const StatusOr<Lsn> lsn = find_archived_wal_end(objects, key.timeline, get_uploaded_lsn(*manifest));
+  if (!lsn.ok() || *lsn < Lsn(manifest->cutoff_lsn())) return error;
+  return make_error(error.code(), "{}. To continue without them, branch the tenant from lsn={}",
+                    error.message(), *lsn);
+}
+
+StatusOr<bool> has_active_manifest(ObjectStore& objects, const ShardKey& key) {
+  const Status status = read_active_manifest(objects, key).status();
+  if (is_snapshot_missing(status)) return true;
+  if (!absl::IsNotFound(status)) RETURN_IF_ERROR(status);
+  return status.ok();
+}
+
+StatusOr<std::vector<ShardKey>> restore_split_shards(ObjectStore& objects, const MemberCheck& check_members,
+                                                     const proto::TenantRecord& tenant) {
   const auto shard_count = static_cast<uint32_t>(tenant.shards_size());
-  if (shard_count < 2) return OkStatus();
   const TimelineId timeline(tenant.timeline());
   uint32_t max_ancestor_count = 0;
-  bool has_all_shards = true;
+  std::vector<ShardKey> missing_keys;
   for (ShardKey key{timeline, {0, shard_count}}; key.shard.index < shard_count; ++key.shard.index) {
     ASSIGN_OR_RETURN(const bool exists, has_active_manifest(objects, key));
     if (exists) continue;
     ASSIGN_OR_RETURN(const uint32_t ancestor_count, find_ancestor_count(objects, key));
-    has_all_shards &= ancestor_count != 0;
-    if (ancestor_count == 0) continue;
+    if (ancestor_count == 0) {
+      missing_keys.push_back(key);
+      continue;
+    }
     spdlog::warn("object storage lacks {}, so it starts again from shard_count={}", to_string(key),
                  ancestor_count);
     RETURN_IF_ERROR(create_split_shard(objects, key, shard_count / ancestor_count));
     max_ancestor_count = std::max(max_ancestor_count, ancestor_count);
   }
   // Nothing else would delete them, and they hold back the expiry of layers and WAL.
-  for (uint32_t count = max_ancestor_count; has_all_shards && count > 0; count /= 2) {
-    if (std::ranges::count(tenant.obsolete_shard_counts(), count) == 0)
-      RETURN_IF_ERROR(delete_shards(objects, timeline, count));
+  for (uint32_t count = max_ancestor_count; missing_keys.empty() && count > 0; count /= 2) {
+    if (std::ranges::count(tenant.obsolete_shard_counts(), count) != 0) continue;
+    // A relative that is still missing must not block this repair. The purge deletes what remains.
+    if (const Status status = delete_shards(objects, check_members, timeline, count); !status.ok())
+      spdlog::warn("cannot delete the shards of timeline {} with shard_count={}: {}", timeline, count,
+                   status);
   }
-  return OkStatus();
+  return missing_keys;
 }
 
 }  // namespace baton::pageserver

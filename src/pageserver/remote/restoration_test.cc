@@ -55,7 +55,7 @@ TEST_F(RestorationTest, RestoresAShardThatTheCopyLacks) {
   ASSERT_OK(restore());
 
   expect_cold_content(kKey, shard_.lsn);
-  ASSERT_OK(delete_shards(*bucket_, kKey.timeline));
+  ASSERT_OK(delete_shards(*bucket_, accept_members, kKey.timeline));
   EXPECT_THAT(list_objects(), testing::IsEmpty());
 }
 
@@ -146,14 +146,14 @@ TEST_F(BranchRestorationTest, KeepsInheritedLayersThatTheSourceLists) {
 
   ASSERT_OK(restore_branch());
 
-  ASSERT_OK(delete_shards(*bucket_, kKey.timeline));
+  ASSERT_OK(delete_shards(*bucket_, accept_members, kKey.timeline));
   expect_cold_content(kBranchKey, branch_lsn_);
 }
 
 TEST_F(BranchRestorationTest, ContinuesAfterItsCreationWasAborted) {
   lose_branch();
   ASSERT_OK(join_family(*bucket_, kKey.timeline, kBranchKey));
-  ASSERT_OK(remove_unreferenced_objects(*bucket_, kKey.timeline, {"unused"}, INT64_MAX));
+  ASSERT_OK(remove_unreferenced_objects(*bucket_, accept_members, kKey.timeline, {"unused"}, INT64_MAX));
   ASSERT_TRUE(is_rollback(read_active_manifest(*bucket_, kBranchKey, get_version(known_)).status()));
 
   ASSERT_OK(restore_branch());
@@ -188,7 +188,7 @@ TEST_F(RestorationTest, FlushRestoresAMissingMemberObject) {
 
   ASSERT_OK(restore_missing_layers(node_.layers, kBranchKey));
 
-  ASSERT_OK(delete_shards(*bucket_, kKey.timeline));
+  ASSERT_OK(delete_shards(*bucket_, accept_members, kKey.timeline));
   expect_cold_content(kBranchKey, shard_.lsn);
 }
 
@@ -231,7 +231,7 @@ TEST_P(SharedRunsTest, RestoreAShardExactlyUpToItsSeparationFromARelative) {
       is_split ? ShardKey{kKey.timeline, {1 - lost_key.shard.index, 2}} : kBranchKey;
   const auto split_shard = [&] {
     for (const ShardKey& key : {lost_key, relative_key}) ASSERT_OK(create_split_shard(*bucket_, key));
-    ASSERT_OK(delete_shards(*bucket_, kKey.timeline, 1));
+    ASSERT_OK(delete_shards(*bucket_, accept_members, kKey.timeline, 1));
   };
   write_run();
   copy_bucket();
@@ -299,7 +299,8 @@ TEST_F(RestorationTest, NeitherReadsNorReplacesAManifestOfAnotherPostgresVersion
 
   store_version(18);
 
-  for (const Status& status : {read_stored_manifest(), restore(), delete_shards(*bucket_, kKey.timeline)})
+  for (const Status& status :
+       {read_stored_manifest(), restore(), delete_shards(*bucket_, accept_members, kKey.timeline)})
     EXPECT_THAT(status.ToString(), testing::HasSubstr("holds data of PostgreSQL 18"));
 }
 

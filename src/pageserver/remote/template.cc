@@ -63,9 +63,12 @@ StatusOr<StoredManifest> TenantTemplate::obtain_manifest() {
   return create_template();
 }
 
-StatusOr<Lsn> TenantTemplate::create_shard(const ShardKey& key) {
+StatusOr<Lsn> TenantTemplate::create_shard(const ShardKey& key,
+                                           std::optional<uint64_t> required_template_id) {
   const StatusOr<StoredManifest> source = obtain_manifest();
   RETURN_IF_ERROR(add_context(source.status(), "cannot obtain the tenant template"));
+  if (required_template_id && *required_template_id != get_template_id(source->manifest))
+    return absl::NotFoundError("its template no longer exists");
   proto::Manifest manifest;
   *manifest.add_runs() = source->manifest.runs(0);
   const uint64_t start_lsn = manifest.runs(0).end_lsn();

@@ -213,7 +213,7 @@ class Scenario {
 
   /// Deletes the previous shard, which must leave every object that `key` needs.
   void replace_shard(const ShardKey& key) {
-    ASSERT_OK(delete_shards(*bucket_, key_.timeline, key_.shard.count));
+    ASSERT_OK(delete_shards(*bucket_, accept_members, key_.timeline, key_.shard.count));
     key_ = key;
     base_lsns_.clear();
     for (Server& server : servers_) {

@@ -3,6 +3,7 @@
 #include "pageserver/remote/family.h"
 #include "pageserver/remote/manifest_edit.h"
 #include "pageserver/remote/manifest_owner.h"
+#include "pageserver/testing/member_check.h"
 #include "pageserver/testing/simulated_family.h"
 
 namespace baton::pageserver {
@@ -21,7 +22,7 @@ class SimulatedOwner {
     }
     if (tenant_.shard_count == key_.shard.count || !owner_.was_acquired()) return;
     const std::set<std::string> late_keys = family_.late_keys;
-    if (!remove_late_uploads(family_.store, owner_.get_family(), key_).ok()) return;
+    if (!remove_late_uploads(family_.store, accept_members, owner_.get_family(), key_).ok()) return;
     for (const std::string& key : late_keys) {
       if (key.starts_with(to_string(key_))) family_.late_keys.erase(key);
     }
@@ -156,10 +157,11 @@ class SimulatedOwner {
     if (keys.empty()) return OkStatus();
     if (family_.bug == PlantedBug::kKeptLayerOfExpiredHistoryDeleted)
       RETURN_IF_ERROR(delete_kept_layers(keys));
-    const Status status = family_.bug == PlantedBug::kDeletionWithoutReferenceCheck
-                              ? family_.store.remove(keys)
-                              : remove_unreferenced_objects(family_.store, owner_.get_family(), keys,
-                                                            family_.draw_creation_cutoff_time_us());
+    const Status status =
+        family_.bug == PlantedBug::kDeletionWithoutReferenceCheck
+            ? family_.store.remove(keys)
+            : remove_unreferenced_objects(family_.store, accept_members, owner_.get_family(), keys,
+                                          family_.draw_creation_cutoff_time_us());
     if (!status.ok() && family_.bug != PlantedBug::kFailedDeletionRecorded) return OkStatus();
     return commit_manifest(owner_.propose_deletion_record(keys.size()));
   }

@@ -11,6 +11,7 @@
 #include "pageserver/remote/manifest_edit.h"
 #include "pageserver/store/compaction.h"
 #include "pageserver/store/view_reader.h"
+#include "pageserver/testing/member_check.h"
 #include "pageserver/timeline/layer_set.h"
 
 namespace baton::pageserver {
@@ -209,7 +210,8 @@ class TestShard {
     proto::Manifest manifest = stored.manifest;
     std::vector<std::string> keys;
     for (const auto& object : manifest.unlinked_objects()) keys.push_back(object.key());
-    RETURN_IF_ERROR(remove_unreferenced_objects(*node_.bucket, TimelineId(manifest.family()), keys));
+    RETURN_IF_ERROR(
+        remove_unreferenced_objects(*node_.bucket, accept_members, TimelineId(manifest.family()), keys));
     manifest.clear_unlinked_objects();
     return commit(manifest);
   }

@@ -75,7 +75,7 @@ Task<Status> repair_successors(Context* context, rpc::Client* client, ShardKey k
   if (!is_rollback(status) && !absl::IsNotFound(status)) co_return status;
   const auto prepare_shards = [&]() -> StatusOr<TenantRecord> {
     ASSIGN_OR_RETURN(TenantRecord record, read_unpurged_record(*context, key.timeline));
-    RETURN_IF_ERROR(restore_split_shards(*context->objects, record));
+    RETURN_IF_ERROR(restore_split_shards(*context->objects, context->check_members, record).status());
     return record;
   };
   CO_ASSIGN_OR_RETURN(const TenantRecord tenant,

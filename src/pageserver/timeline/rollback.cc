@@ -4,6 +4,7 @@
 #include "log_client/log_reader.h"
 #include "pageserver/remote/layer_copies.h"
 #include "pageserver/remote/restoration.h"
+#include "pageserver/timeline/missing_shards.h"
 #include "pageserver/timeline/tasks.h"
 
 namespace baton::pageserver {
@@ -43,7 +44,7 @@ Task<StatusOr<bool>> can_read_wal(Context* context, rpc::Client* client, proto::
   co_return true;
 }
 
-Status restore_assigned_shard(const Context& context, const ShardKey& key) {
+StatusOr<catalog::TenantPtr> read_assigned_record(const Context& context, const ShardKey& key) {
   // A manifest is also missing once its tenant is purged or its shard is split, which the catalog records
   // first.
   ASSIGN_OR_RETURN(const catalog::TimelineRecord record,
@@ -51,7 +52,7 @@ Status restore_assigned_shard(const Context& context, const ShardKey& key) {
   const catalog::TenantPtr& tenant = record.tenant;
   if (tenant && record.state != proto::TIMELINE_CREATING && record.state != proto::TIMELINE_PURGED &&
       get_role(*tenant, key.shard, context.node_id) != Role::kUnassigned) {
-    return restore_split_shards(*context.objects, *tenant);
+    return tenant;
   }
   return make_error(StatusCode::kNotFound, "{} is no longer assigned to this node", to_string(key));
 }
@@ -81,8 +82,12 @@ Task<Status> repair_rollback(TimelinePtr timeline, Status cause) {
     attach_again();
     co_return OkStatus();
   }
-  CO_RETURN_IF_ERROR(
-      co_await context.upload_pool.run(key.timeline, [&] { return restore_assigned_shard(context, key); }));
+  CO_ASSIGN_OR_RETURN(const catalog::TenantPtr tenant, co_await context.upload_pool.run(key.timeline, [&] {
+    return read_assigned_record(context, key);
+  }));
+  CO_RETURN_IF_ERROR(co_await context.upload_pool.run(key.timeline, [&] {
+    return restore_split_shards(*context.objects, context.check_members, *tenant).status();
+  }));
   if (!std::exchange(timeline->sync.is_rolled_back, true)) {
     spdlog::error("{}", cause);
     context.rollback_counter.Increment();
@@ -98,6 +103,8 @@ Task<Status> repair_rollback(TimelinePtr timeline, Status cause) {
     co_return OkStatus();
   }
   if (!absl::IsDataLoss(manifest.status())) co_return manifest.status();
+  const Status creation_status =
+      co_await recreate_missing_shards(&context, &timeline->client, tenant, key.shard);
   CO_ASSIGN_OR_RETURN(const std::optional<Lsn> gap_lsn,
                       co_await find_wal_gap(timeline, get_uploaded_lsn(known)));
   if (gap_lsn) {
@@ -110,6 +117,11 @@ Task<Status> repair_rollback(TimelinePtr timeline, Status cause) {
     if (has_advanced.value_or(false))
       co_return make_error(StatusCode::kUnavailable, "{}. The repair continues after lsn={}", cause.message(),
                            *gap_lsn);
+    if (!creation_status.ok()) {
+      co_return make_error(StatusCode::kDataLoss,
+                           "{}. It cannot be repaired here: {}, and {}. Restore a newer copy of the bucket",
+                           cause.message(), manifest.status().message(), creation_status.message());
+    }
     co_return make_error(
         StatusCode::kDataLoss,
         "{}. It cannot be repaired here: {}, and the WAL from lsn={} no longer exists. Restore a "

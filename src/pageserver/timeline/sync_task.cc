@@ -61,8 +61,9 @@ class SyncTask {
     }
     for (const CompactionResult& result : timeline_->compaction.results) result.step.run->discard_files();
     if (timeline_->phase == Timeline::Phase::kDiscarded && owner_.was_acquired()) {
-      log_.record_result(co_await run_remote(
-          [this] { return remove_late_uploads(*context_.objects, owner_.get_family(), key_); }));
+      log_.record_result(co_await run_remote([this] {
+        return remove_late_uploads(*context_.objects, context_.check_members, owner_.get_family(), key_);
+      }));
     }
   }
 
@@ -327,8 +328,10 @@ class SyncTask {
     const std::vector<std::string> keys = owner_.get_deletable_keys(
         get_unix_time_us(), to_milliseconds(context_.options.deletion_delay) * 1000);
     if (keys.empty()) co_return OkStatus();
-    const Status status = co_await run_remote(
-        [&] { return remove_unreferenced_objects(*context_.objects, owner_.get_family(), keys); });
+    const Status status = co_await run_remote([&] {
+      return remove_unreferenced_objects(*context_.objects, context_.check_members, owner_.get_family(),
+                                         keys);
+    });
     log_postponed_deletion(status);
     if (!status.ok()) co_return OkStatus();
     co_return co_await commit(owner_.propose_deletion_record(keys.size()));

@@ -4,7 +4,9 @@
 
 #include "pageserver/low_priority.h"
 #include "pageserver/remote/layer_copies.h"
+#include "pageserver/remote/restoration.h"
 #include "pageserver/store/compaction.h"
+#include "pageserver/timeline/missing_shards.h"
 #include "runtime/metrics.h"
 
 namespace baton::pageserver {
@@ -17,11 +19,18 @@ constexpr size_t kFollowerSealBacklog = 3;
 
 Task<Status> load_stored_manifest(TimelinePtr timeline) {
   const Status status = co_await timeline->refresh_manifest();
-  if (!absl::IsNotFound(status) || timeline->key.shard.count == 1 ||
-      timeline->get_role() == Role::kUnassigned)
-    co_return status;
-  CO_RETURN_IF_ERROR(co_await timeline->context.upload_pool.run(
-      timeline->key.timeline, [&] { return restore_assigned_shard(timeline->context, timeline->key); }));
+  Context& context = timeline->context;
+  const ShardKey key = timeline->key;
+  if (timeline->get_role() == Role::kUnassigned) co_return status;
+  if (is_snapshot_missing(status)) {
+    co_return co_await context.upload_pool.run(
+        key.timeline, [&] { return add_intact_position(*context.objects, key, status); });
+  }
+  if (!absl::IsNotFound(status)) co_return status;
+  CO_ASSIGN_OR_RETURN(const catalog::TenantPtr tenant, co_await context.upload_pool.run(key.timeline, [&] {
+    return read_assigned_record(context, key);
+  }));
+  CO_RETURN_IF_ERROR(co_await recreate_missing_shards(&context, &timeline->client, tenant, key.shard));
   co_return co_await timeline->refresh_manifest();
 }
 

@@ -23,8 +23,9 @@ Task<> run_warming(TimelinePtr timeline);
 
 /// Runs restore_shared_runs for a shard whose ingest has found no WAL at `lsn`.
 Task<Status> restore_from_relatives(TimelinePtr timeline, Lsn lsn);
-/// Returns NotFound unless etcd assigns `key` to this node. Then runs restore_split_shards. Blocks.
-Status restore_assigned_shard(const Context& context, const ShardKey& key);
+/// Returns the current record of the timeline of `key`, or NotFound unless it assigns `key` to this node.
+/// Blocks.
+StatusOr<catalog::TenantPtr> read_assigned_record(const Context& context, const ShardKey& key);
 /// Returns whether a keeper or object storage has intact WAL of `tenant` at `lsn`.
 Task<StatusOr<bool>> can_read_wal(Context* context, rpc::Client* client, proto::TenantRecord tenant, Lsn lsn);
 /// Handles the is_rollback error `cause`: restores the manifest from this node's disk or, if the WAL allows,

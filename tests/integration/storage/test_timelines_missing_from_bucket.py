@@ -1,0 +1,110 @@
+"""The bucket is replaced by a copy from before a timeline's creation."""
+
+import pytest
+
+from support.bucket_copies import lose_uploads
+from support.page_store import (
+    SMALL_CACHE_SETTINGS,
+    SMALL_LAYER_OPTIONS,
+    create_items,
+    get_digest,
+    get_timeline,
+    list_cached_layers,
+    list_objects,
+    update_items,
+    wait_for_log_line,
+)
+from support.storage import wipe_compute_and_pageservers
+from support.waiting import wait_until
+
+SOURCE = "shop"
+
+
+def start_with_source(cluster, *arguments, node_options=None):
+    """Returns a flushed position of the source and its digest."""
+    cluster.start("--pageservers", "1", node_options=node_options)
+    cluster.create_tenant(SOURCE, *arguments, settings={**SMALL_CACHE_SETTINGS, "autovacuum": "off"})
+    create_items(cluster, SOURCE, 2_000)
+    [(lsn,)] = cluster.query("SELECT pg_current_wal_flush_lsn()::text", name=SOURCE)
+    cluster.query("CREATE TABLE later ()", name=SOURCE)
+    cluster.run("tenant", "flush", SOURCE)
+    return lsn, get_digest(cluster, SOURCE)
+
+
+def check_stored_digest(cluster, name, expected):
+    cluster.run("tenant", "flush", name, timeout=60)
+    assert get_digest(cluster, name) == expected
+    wipe_compute_and_pageservers(cluster, name)
+    assert get_digest(cluster, name) == expected
+
+
+@pytest.mark.parametrize("later_change", ["none", "nested_branch", "split_source", "purged_source"])
+def test_branch_that_never_started_is_created_again(new_cluster, later_change):
+    cluster, name = new_cluster, "trial"
+    lsn, expected = start_with_source(cluster)
+    with lose_uploads(cluster):
+        cluster.run("tenant", "branch", SOURCE, name, "--at", lsn, "--no-start")
+        if later_change == "nested_branch":
+            name = "nested"
+            cluster.run("tenant", "branch", "trial", name, "--no-start")
+        elif later_change == "split_source":
+            cluster.run("tenant", "split", SOURCE)
+        elif later_change == "purged_source":
+            timeline = get_timeline(cluster, SOURCE)
+            cluster.run("tenant", "delete", SOURCE, "--purge")
+            wait_until(lambda: not list_objects(cluster, f"{timeline}/wal/"), "the end of the purge")
+
+    check_stored_digest(cluster, name, expected)
+
+
+@pytest.mark.parametrize("has_local_state", [True, False])
+@pytest.mark.parametrize("origin", ["branch", "template"])
+def test_keepers_wal_restores_a_timeline_without_cached_layers(new_cluster, origin, has_local_state):
+    cluster = new_cluster
+    cluster.start(node_options={"controller.balance": "false", "controller.dead_timeout": "1h"})
+    cluster.run("tenant", "flush", "main")
+    with lose_uploads(cluster):
+        cluster.run("tenant", *(["branch", "main"] if origin == "branch" else ["create"]), "trial")
+        cluster.query("SELECT", name="trial")
+        owner_id, follower_id = cluster.get_tenant("trial")["pageservers"]
+        # The keepers retain WAL for a page server that is down.
+        cluster.kill_node(follower_id, wipe=True)
+        create_items(cluster, "trial", 2_000)
+        expected = get_digest(cluster, "trial")
+        cluster.run("tenant", "flush", "trial")
+        if has_local_state:
+            cluster.stop_node(owner_id)
+            for path in list_cached_layers(cluster, owner_id):
+                path.unlink()
+        else:
+            cluster.kill_node(owner_id, wipe=True)
+    cluster.start_node(owner_id)
+
+    cluster.run("tenant", "flush", "trial", timeout=60)
+
+    cluster.start_node(follower_id)
+    check_stored_digest(cluster, "trial", expected)
+
+
+@pytest.mark.parametrize("has_member_object", [False, True])
+def test_source_deletes_no_layer_until_its_branch_is_repaired(new_cluster, has_member_object):
+    cluster = new_cluster
+    lsn, expected = start_with_source(cluster, node_options=SMALL_LAYER_OPTIONS)
+    cluster.run("tenant", "branch", SOURCE, "trial", "--at", lsn, "--no-start")
+    cluster.run("tenant", "branch", "main", "unrelated", "--no-start")
+    timeline, prefix = get_timeline(cluster, "trial"), f"{get_timeline(cluster, SOURCE)}/shard-0-1/layer-"
+    omitted_paths = list_objects(cluster, f"{timeline}/shard-0-1/manifest" if has_member_object else timeline)
+    unrelated_paths = list_objects(cluster, get_timeline(cluster, "unrelated"))
+    with lose_uploads(cluster, [*omitted_paths.values(), *unrelated_paths.values()]):
+        pass
+    layer_keys = set(list_objects(cluster, prefix))
+
+    for _ in range(5):
+        update_items(cluster, SOURCE)
+    wait_for_log_line(cluster, "pageserver-1", 'of tenant "trial", which may need the layers', timeout=30)
+
+    assert layer_keys <= set(list_objects(cluster, prefix))
+    layer_keys = set(list_objects(cluster, prefix))
+    cluster.run("tenant", "flush", "trial", timeout=60)
+    wait_until(lambda: not layer_keys <= set(list_objects(cluster, prefix)), "the postponed deletion")
+    check_stored_digest(cluster, "trial", expected)
