@@ -40,9 +40,10 @@ void inherit_passwords(const TenantRecord& source, TenantRecord& branch) {
   branch.set_owner_password(source.owner_password());
   branch.set_admin_password(source.admin_password());
   // A source that never ran still has the passwords of an earlier timeline, which it may not accept itself.
-  *branch.mutable_password_timelines() = source.password_timelines();
-  branch.mutable_password_timelines()->MergeFrom(source.former_timelines());
-  branch.add_password_timelines(source.timeline());
+  std::set<uint64_t> timelines(source.password_timelines().begin(), source.password_timelines().end());
+  timelines.insert(source.former_timelines().begin(), source.former_timelines().end());
+  timelines.insert(source.timeline());
+  branch.mutable_password_timelines()->Assign(timelines.begin(), timelines.end());
   branch.set_credentials_version(source.credentials_version());
   *branch.mutable_credentials_timelines() = source.credentials_timelines();
   branch.add_credentials_timelines(source.timeline());

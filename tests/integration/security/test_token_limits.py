@@ -156,3 +156,17 @@ def test_tenant_with_the_largest_settings_can_be_deleted(shared_cluster):
     shared_cluster.run("tenant", "set", "large", *assignments[8:16])
     assert "settings_bytes" in shared_cluster.run("tenant", "set", "large", assignments[16], check=False).stderr
     shared_cluster.run("tenant", "delete", "large")
+
+
+def test_record_grows_linearly_with_undeletions(shared_cluster):
+    client = ApiClient(shared_cluster, "create,delete,restore")
+    client.fetch_result("PUT", "/v1/tenants/cycled")
+    for _ in range(5):
+        client.fetch_result("DELETE", "/v1/tenants/cycled")
+        client.fetch_result("POST", "/v1/tenants/cycled/undelete")
+    initial_bytes = get_stored_bytes(shared_cluster, "/baton/v1/catalog/tenants/cycled")
+    for _ in range(10):
+        client.fetch_result("DELETE", "/v1/tenants/cycled")
+        client.fetch_result("POST", "/v1/tenants/cycled/undelete")
+    # An undeletion adds its timeline to three lists and a map.
+    assert get_stored_bytes(shared_cluster, "/baton/v1/catalog/tenants/cycled") - initial_bytes < 10 * 80
