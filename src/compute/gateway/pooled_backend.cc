@@ -238,6 +238,7 @@ void start_task() {
     case SessionTask::kServe:
       return session::attach_session(claimed_session->handle);
     case SessionTask::kOpen:
+      if (!session::lock_database_for_login()) retire_backend();
       return open_claimed_session();
     case SessionTask::kReadLogin:
       answer_get_login();

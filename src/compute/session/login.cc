@@ -111,6 +111,12 @@ bool has_database_setting(const char* setting) {
   return is_found;
 }
 
+LOCKTAG make_database_lock_tag() {
+  LOCKTAG tag;
+  SET_LOCKTAG_OBJECT(tag, InvalidOid, DatabaseRelationId, MyDatabaseId, 0);
+  return tag;
+}
+
 /// The counts include the attached session.
 void check_connection_limits() {
   const FormData_pg_authid& role = read_role(GetAuthenticatedUserId());
@@ -154,6 +160,27 @@ proto::link::Login read_login(const proto::link::GetLogin& request) {
   login.set_database_oid(database);
   login.set_verifier(verifier);
   return login;
+}
+
+bool lock_database_for_login() {
+  // Replay, which the login may wait for, needs the lock itself.
+  if (RecoveryInProgress()) return true;
+  const LOCKTAG tag = make_database_lock_tag();
+  // A wait in the lock manager would report the termination to the client.
+  while (LockAcquire(&tag, RowExclusiveLock, /*sessionLock=*/true, /*dontWait=*/true) ==
+         LOCKACQUIRE_NOT_AVAIL) {
+    WaitLatch(MyLatch, WL_LATCH_SET | WL_TIMEOUT | WL_EXIT_ON_PM_DEATH, /*timeout=*/10,
+              PG_WAIT_LOCK | LOCKTAG_OBJECT);
+    ResetLatch(MyLatch);
+    if (ProcDiePending) return false;
+    CHECK_FOR_INTERRUPTS();
+  }
+  return true;
+}
+
+void unlock_database_for_login() {
+  const LOCKTAG tag = make_database_lock_tag();
+  if (!RecoveryInProgress()) LockRelease(&tag, RowExclusiveLock, /*sessionLock=*/true);
 }
 
 void check_login(uint32_t role_oid, const char* database_name) {

@@ -14,6 +14,13 @@ std::vector<Entry> view_entries(const google::protobuf::RepeatedPtrField<proto::
 /// it outside a transaction. Can raise an error.
 proto::link::Login read_login(const proto::link::GetLogin& request);
 
+/// Waits for a command that drops, renames or copies the database, and delays any further one until
+/// unlock_database_for_login(). Returns false if that command terminates this backend, which has no session
+/// yet.
+[[nodiscard]] bool lock_database_for_login();
+/// Call it once the session is registered, so that such a command finds it.
+void unlock_database_for_login();
+
 /// Raises an error unless `role_oid` is this backend's role and may connect to its database, which must have
 /// `database_name` unless that is null. Call it outside a transaction, before open_session(), which checks
 /// the connection limits.

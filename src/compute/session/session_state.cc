@@ -241,6 +241,7 @@ void open_session(SessionHandle session, std::span<const Entry> startup_paramete
                   std::span<const Entry> moved_entries, const ClientTls& tls) {
   begin_attachment(session);
   register_session(find_entry(moved_entries, EntryKind::kIdentity), tls);
+  unlock_database_for_login();
   std::ranges::for_each(moved_entries, restore_entry);
   install_stored_state();
   if (moved_entries.empty()) {

@@ -1,10 +1,14 @@
 """PostgreSQL's login checks and its commands on databases apply to sessions, not to pooled backends."""
 
+from concurrent.futures import ThreadPoolExecutor
+
 import psycopg
 import pytest
 
+from support.libpq_requests import read_result, send_query
 from support.postgres_suites import get_conninfo
 from support.storage import get_value
+from support.waiting import wait_until
 
 
 @pytest.fixture
@@ -70,3 +74,22 @@ def test_unused_backends_do_not_keep_a_database_in_use(admin, connect):
     admin.execute("CREATE DATABASE depot")
 
     assert get_value(connect(), "SELECT current_database()") == "depot"
+
+
+def test_login_that_waits_for_a_copy_of_its_database_succeeds(shared_cluster, admin, connect):
+    is_locked = "SELECT count(*) > 0 FROM pg_locks WHERE classid = 'pg_database'::regclass AND mode = 'ShareLock'"
+    with shared_cluster.connect(admin=True) as copier, ThreadPoolExecutor(1) as executor:
+        last_session = connect()
+        send_query(copier, "CREATE DATABASE depot_copy TEMPLATE depot")
+        wait_until(lambda: get_value(admin, is_locked), "the lock of the copy")
+        login = executor.submit(connect)
+        # No view shows the waiting login.
+        with pytest.raises(TimeoutError):
+            login.result(timeout=0.5)
+        last_session.close()
+
+        assert read_result(copier).command_status == b"CREATE DATABASE"
+        assert read_result(copier) is None
+        with login.result() as connection:
+            assert get_value(connection, "SELECT current_database()") == "depot"
+    admin.execute("DROP DATABASE depot_copy")
