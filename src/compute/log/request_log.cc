@@ -96,6 +96,13 @@ std::optional<std::string_view> encode_state_changes() {
         is_within_limit &= wal::append_state_change(key, value, state_changes);
       });
   if (!is_complete || !is_within_limit) return std::nullopt;
+  session::peek_literal_records([](std::string_view key, std::optional<std::string_view> value) {
+    // This leaves room for both sizes, and for the entry of describe_continuation.
+    constexpr size_t kReservedBytes = 16;
+    if (state_changes.size() + key.size() + value.value_or("").size() + kReservedBytes <=
+        wal::RequestRecord::kMaxFieldBytes)
+      wal::append_state_change(key, value, state_changes);
+  });
   return state_changes;
 }
 

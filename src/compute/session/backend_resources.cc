@@ -5,7 +5,8 @@
 #include "compute/shared_memory.h"
 #include "compute/storage/remote_calls.h"
 
-// This includes PostgreSQL's headers.
+// These include PostgreSQL's headers.
+#include "compute/session/literal_records.h"
 #include "compute/session/stored_session.h"
 
 extern "C" {
@@ -112,7 +113,7 @@ void release_empty_temporary_schema() {
     if (is_empty && !(TempNamespaceObserved && try_keep_empty_schema())) ForgetTempNamespace();
     has_temporary_objects = !is_empty;
     is_temporary_schema_kept = OidIsValid(MyProc->tempNamespaceId);
-    SessionHadTempNamespace = attached_session->had_temporary_schema = true;
+    record_temporary_schema();
   }
   // The next session may set another temp_buffers.
   if (!is_temporary_schema_kept) FreeLocalBuffers();

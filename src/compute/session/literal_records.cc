@@ -1,12 +1,17 @@
 #include <absl/container/flat_hash_set.h>
 
+#include <algorithm>
+#include <span>
+
 #include "compute/session/converted_literals.h"
 #include "compute/session/literal_records.h"
 #include "compute/session/named_statements.h"
 #include "compute/session/statement_fingerprint.h"
 
 extern "C" {
+#include "catalog/pg_type_d.h"
 #include "common/hashfn.h"
+#include "nodes/nodeFuncs.h"
 #include "tcop/tcopprot.h"
 #include "utils/reanalysis_hook.h"
 }
@@ -23,6 +28,8 @@ constexpr size_t kMaxReportedRecordBytes = 8 << 20;
 /// The low bits of a record's key.
 enum class RecordKind : uint8_t { kStatement, kGenericPlan, kPlanCounters };
 constexpr uint64_t kKeysPerStatement = 4;
+/// No statement has this key. Its record exists once the session has had a temporary schema.
+constexpr uint64_t kTemporarySchemaKey = kKeysPerStatement - 1;
 
 /// It omits the count of generic plans, which changes with every execution and affects no choice.
 struct CounterRecord {
@@ -65,13 +72,42 @@ void update_record(uint64_t key, std::string_view record) {
   changed_keys.insert(key);
 }
 
+bool has_insertion_from_query(Node* node, void* /*context*/) {
+  if (node == nullptr) return false;
+  if (!IsA(node, InsertStmt) && !IsA(node, SelectStmt) && !IsA(node, UpdateStmt) && !IsA(node, DeleteStmt) &&
+      !IsA(node, MergeStmt) && !IsA(node, WithClause) && !IsA(node, CommonTableExpr) && !IsA(node, List))
+    return false;
+  const Node* source = IsA(node, InsertStmt) ? castNode(InsertStmt, node)->selectStmt : nullptr;
+  return (source != nullptr && castNode(SelectStmt, source)->valuesLists == NIL) ||
+         raw_expression_tree_walker_impl(node, has_insertion_from_query, nullptr);
+}
+
+/// Returns the queries that any later analysis of `source` builds. Sends no notice a second time.
+List* analyze_with_inferred_types(const CachedPlanSource& source, const Oid* types, int type_count) {
+  const int message_level = std::exchange(client_min_messages, ERROR);
+  List* volatile queries = NIL;
+  PG_TRY();
+  queries = pg_analyze_and_rewrite_fixedparams(static_cast<RawStmt*>(copyObjectImpl(source.raw_parse_tree)),
+                                               source.query_string, types, type_count, nullptr);
+  PG_FINALLY();
+  client_min_messages = message_level;
+  PG_END_TRY();
+  return queries;
+}
+
 List* analyze_new_statement(CachedPlanSource* source, RawStmt* statement, Oid** types, int* type_count) {
   const RecordedAnalysis analysis = analyze_with_record(
       AnalysisKind::kStatement, {}, statement,
       [&](void*) {
         return pg_analyze_and_rewrite_varparams(statement, source->query_string, types, type_count, nullptr);
       },
-      [&](List* queries) { return compute_fingerprint(*source, queries, NIL, /*version=*/0); });
+      [&](List* queries) {
+        // INSERT moves a parameter out of its SELECT only while that parameter's type is unknown.
+        if (*type_count > 0 && has_insertion_from_query(source->raw_parse_tree->stmt, nullptr) &&
+            std::ranges::count(std::span(*types, *type_count), UNKNOWNOID) == 0)
+          queries = analyze_with_inferred_types(*source, *types, *type_count);
+        return compute_fingerprint(*source, queries, NIL, /*version=*/0);
+      });
   source->literals.first_record = analysis.record.data();
   source->literals.first_record_bytes = analysis.record.size();
   return analysis.queries;
@@ -235,7 +271,14 @@ RecordedAnalysis analyze_statement(const CachedPlanSource& source, RawStmt* stat
 }
 
 void restore_literal_record(std::string_view key, std::string_view record) {
-  store_record(EntryReader(key).read_value<uint64_t>(), record);
+  const auto record_key = EntryReader(key).read_value<uint64_t>();
+  store_record(record_key, record);
+  if (record_key == kTemporarySchemaKey) record_temporary_schema();
+}
+
+void record_temporary_schema() {
+  SessionHadTempNamespace = attached_session->had_temporary_schema = true;
+  update_record(kTemporarySchemaKey, "1");
 }
 
 void discard_literal_records() {
@@ -243,7 +286,9 @@ void discard_literal_records() {
   for (auto record = records.begin(); record != records.end();) {
     // PostgreSQL keeps the counters too.
     const uint64_t key = (record++)->first;
-    if (static_cast<RecordKind>(key % kKeysPerStatement) != RecordKind::kPlanCounters) update_record(key, {});
+    if (static_cast<RecordKind>(key % kKeysPerStatement) != RecordKind::kPlanCounters &&
+        key != kTemporarySchemaKey)
+      update_record(key, {});
   }
   discard_named_literal_records();
 }
@@ -253,6 +298,16 @@ void discard_plan_records(uint64_t statement_key) {
     const uint64_t key = make_record_key(statement_key, kind);
     if (statement_key != kUnnamedRecordKey && !get_record(key).empty()) deallocated_keys.insert(key);
     update_record(key, {});
+  }
+}
+
+void peek_literal_records(ChangeVisitor visit_change) {
+  for (const uint64_t key : changed_keys) {
+    // A commit record omits the unnamed statement.
+    if (key / kKeysPerStatement == kUnnamedRecordKey) continue;
+    const std::string_view record = get_record(key);
+    visit_change(make_key(EntryKind::kLiteralRecord, view_bytes(key)),
+                 record.empty() ? std::nullopt : std::optional(record));
   }
 }
 

@@ -25,6 +25,8 @@ RecordedAnalysis analyze_statement(const CachedPlanSource& source, RawStmt* stat
                                    uint64_t function_version = 0);
 /// `key` follows the kind of the entry.
 void restore_literal_record(std::string_view key, std::string_view record);
+/// Call it once the session has had a temporary schema, which fingerprints include even after a swap.
+void record_temporary_schema();
 /// Makes the next analysis of each statement and expression convert its literals again.
 void discard_literal_records();
 /// Discards the records of the generic plan and of the counters of the statement with `statement_key`.

@@ -89,7 +89,8 @@ bool is_backend_outdated(SessionHandle session);
 /// For a new session `moved_entries` is empty: this applies the settings of the role, the database and
 /// the client, and fires login triggers. Otherwise it restores the entries that the proxy has stored.
 /// Afterwards the caller sends the ParameterStatus messages with BeginReportingGUCOptions() and calls
-/// collect_state_changes(). Can raise an error, which must end the session but not the backend.
+/// collect_state_changes(). Can raise an error, which must end the session but not the backend. Call it after
+/// lock_database_for_login(), whose lock it releases.
 void open_session(SessionHandle session, std::span<const Entry> startup_parameters,
                   std::span<const Entry> moved_entries, const ClientTls& tls);
 
@@ -116,6 +117,9 @@ void collect_partial_state_changes(ChangeVisitor visit_change);
 /// described, in which case the session must be disconnected if the request's reply is lost.
 /// Call it outside a critical section.
 [[nodiscard]] bool peek_state_changes(ChangeVisitor visit_change);
+/// Passes further changes for that record, of which the caller may omit any. The next compute then converts
+/// those literals again.
+void peek_literal_records(ChangeVisitor visit_change);
 /// Passes the body of each ParameterStatus message that would follow that commit, except that of
 /// is_superuser. The bodies are in the database's encoding.
 void predict_parameter_reports(absl::FunctionRef<void(std::string_view body)> visit_report);

@@ -19,6 +19,7 @@ extern "C" {
 #include "nodes/plannodes.h"
 #include "optimizer/optimizer.h"
 #include "storage/lmgr.h"
+#include "tcop/utility.h"
 #include "utils/datum.h"
 #include "utils/fmgroids.h"
 #include "utils/inval.h"
@@ -105,14 +106,37 @@ void append_function_versions(Node* node, void* description) {
   check_functions_in_node(node, append_version, description);
 }
 
-void append_relation_version(StringInfo description, Oid relation_id) {
+void collect_range_relation(Node* node, void* relation_ids) {
+  if (!IsA(node, RangeTblEntry)) return;
+  List*& ids = *static_cast<List**>(relation_ids);
+  ids = lappend_oid(ids, castNode(RangeTblEntry, node)->relid);
+}
+
+/// Returns the relations that analysis and planning have locked. A constant of the type
+/// regclass takes no lock, although the transaction may have one for another reason.
+List* list_range_relations(List* queries, List* plans) {
+  List* relation_ids = NIL;
+  for (int index = 0; index < list_length(queries); ++index) {
+    Query* query = list_nth_node(Query, queries, index);
+    if (query->utilityStmt != nullptr) query = UtilityContainsQuery(query->utilityStmt);
+    walk_queries<collect_range_relation>(reinterpret_cast<Node*>(query), static_cast<void*>(&relation_ids));
+  }
+  for (int plan_index = 0; plan_index < list_length(plans); ++plan_index) {
+    const List* entries = list_nth_node(PlannedStmt, plans, plan_index)->rtable;
+    for (int index = 0; index < list_length(entries); ++index)
+      collect_range_relation(static_cast<Node*>(list_nth(entries, index)), static_cast<void*>(&relation_ids));
+  }
+  return relation_ids;
+}
+
+void append_relation_version(StringInfo description, Oid relation_id, bool is_in_range_table) {
   HeapTuple row = SearchSysCache1(RELOID, relation_id);
   if (!HeapTupleIsValid(row)) return;
   // VACUUM and ANALYZE update the row in place.
   appendBinaryStringInfo(description, GETSTRUCT(row), CLASS_TUPLE_SIZE);
   append_row_version(description, row);
-  // A constant of the type regclass takes no lock.
-  if (!CheckRelationOidLockedByMe(relation_id, AccessShareLock, /*orstronger=*/true)) return;
+  if (!is_in_range_table || !CheckRelationOidLockedByMe(relation_id, AccessShareLock, /*orstronger=*/true))
+    return;
   Relation relation = relation_open(relation_id, NoLock);
   for (int number = 1; number <= RelationGetNumberOfAttributes(relation); ++number)
     append_row_version(description, SearchSysCache2(ATTNUM, relation_id, number));
@@ -185,8 +209,11 @@ uint64_t compute_fingerprint(const CachedPlanSource& source, List* queries, List
   append_queries(description, source, queries);
   append_search_path(description);
   if (depends_on_role) appendStringInfo(description, " %u %d", GetUserId(), row_security);
-  for (int index = 0; index < list_length(relation_ids); ++index)
-    append_relation_version(description, list_nth_oid(relation_ids, index));
+  const List* range_relation_ids = list_range_relations(queries, plans);
+  for (int index = 0; index < list_length(relation_ids); ++index) {
+    const Oid relation_id = list_nth_oid(relation_ids, index);
+    append_relation_version(description, relation_id, list_member_oid(range_relation_ids, relation_id));
+  }
   walk_queries<append_function_versions>(reinterpret_cast<Node*>(queries), description);
   return hash_bytes_extended(reinterpret_cast<unsigned char*>(description->data), description->len,
                              version + hash_global_catalogs());

@@ -80,3 +80,12 @@ def test_messages_behind_a_commit_run_once_on_the_successor(cluster):
         assert "".join(message[0] for message in reply) == "12nC312nCZ"
         assert client.query("SELECT id FROM item ORDER BY id") == [("1",), ("2",)]
         assert client.query("SELECT name FROM pg_prepared_statements") == []
+
+
+def test_function_keeps_the_literal_that_a_request_with_a_lost_reply_has_converted(cluster):
+    start = """CREATE FUNCTION get_day() RETURNS int LANGUAGE plpgsql
+                 AS $$ BEGIN RETURN extract(day FROM date '01/02/2003'); END $$"""
+    request = encode_query("INSERT INTO item VALUES (get_day()) RETURNING id")
+    with lose_replies(cluster, "literal", start, request, 1) as client:
+        assert client.query(b"") == [("2",)]
+        assert client.query("SET DateStyle = DMY; SELECT get_day()") == [("2",)]

@@ -131,3 +131,26 @@ def test_value_that_ddl_has_made_invalid_is_converted_again(shared_cluster, tena
     shared_cluster.swap(tenant_name)
     assert get_value(session, "EXECUTE parse_text") == "'parcel':1"
     assert get_value(session, "EXECUTE read_pair") == "(1,2000000000)"
+
+
+@pytest.mark.parametrize(
+    "first_request, definition, arguments, later_request",
+    [
+        ("SELECT", "INSERT INTO contract (start_date) VALUES ('01/02/2003')", "", "SELECT nextval('contract_id_seq')"),
+        ("SELECT", "INSERT INTO contract SELECT $1, '01/02/2003'", "(1)", "SELECT"),
+        ("CREATE TEMP TABLE scratch () ON COMMIT DROP", "INSERT INTO contract VALUES (1, '01/02/2003')", "", "SELECT"),
+    ],
+    ids=["locked_sequence", "inferred_type", "temporary_schema"],
+)
+def test_literal_keeps_its_value_whatever_the_session_has_done(
+    shared_cluster, tenant_name, session, first_request, definition, arguments, later_request
+):
+    session.execute("CREATE TABLE contract (id serial, start_date date) WITH (autovacuum_enabled = off)")
+    session.execute(first_request)
+    session.execute(f"PREPARE add_contract AS {definition} RETURNING start_date")
+    value = get_value(session, f"EXECUTE add_contract{arguments}")
+    session.execute("SET DateStyle = DMY")
+    shared_cluster.swap(tenant_name)
+
+    session.execute(f"BEGIN; {later_request}")
+    assert get_value(session, f"EXECUTE add_contract{arguments}") == value
