@@ -155,6 +155,7 @@ struct Model {
     ObjectCopier copier{source, bucket.objects, pool, accept_layer};
     RC_ASSERT(copier.copy_objects(*list_manifest_objects(*source, manifest)).ok());
     proto::TimelineCopy& copy = copies[kTimeline.value] = {};
+    copy.set_wal_start_lsn(lsn);
     copy.set_end_lsn(lsn);
     copy.add_manifest_keys(fmt::format("{}{}", kManifestPrefix, ++id));
     RC_ASSERT(bucket.root->put(copy.manifest_keys(0), encode_stored_message(manifest)).ok());

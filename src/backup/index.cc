@@ -260,6 +260,18 @@ StatusOr<proto::BackupIndex> read_selected_entries(const Bucket& bucket,
   return selection;
 }
 
+Status mark_rolled_back(const Bucket& bucket, int64_t time_us) {
+  ASSIGN_OR_RETURN(proto::BackupIndex index, read_index(bucket));
+  ASSIGN_OR_RETURN(const WalTails tails, read_wal_tails(bucket, index));
+  bool is_changed = false;
+  for (proto::BackupEntry& entry : *index.mutable_entries()) {
+    if (tails.at(entry.record().timeline()).damage.ok() || entry.copy().rolled_back_to_us() != 0) continue;
+    entry.mutable_copy()->set_rolled_back_to_us(time_us);
+    is_changed = true;
+  }
+  return is_changed ? bucket.root->put(kIndexKey, encode_index(index)) : OkStatus();
+}
+
 std::string get_pin_key(uint64_t job_id) { return fmt::format("{}{:016x}", kPinPrefix, job_id); }
 
 Status pin_entries(const Bucket& bucket, uint64_t job_id, const proto::BackupIndex& entries) {

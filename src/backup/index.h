@@ -56,6 +56,9 @@ StatusOr<proto::BackupIndex> read_selected_entries(const Bucket& bucket,
                                                    const std::vector<std::string>& names);
 
 /// A pin keeps the objects of its entries from being deleted.
+/// Call it after the bucket has returned to `time_us`. Later batches remain, and the WAL between may be gone.
+Status mark_rolled_back(const Bucket& bucket, int64_t time_us);
+
 std::string get_pin_key(uint64_t job_id);
 /// Returns Aborted if the index no longer has the objects of `entries`.
 Status pin_entries(const Bucket& bucket, uint64_t job_id, const proto::BackupIndex& entries);

@@ -17,21 +17,11 @@ std::string derive_job_secret(const rpc::ClusterSecret& secret) {
 StatusOr<proto::BackupJob> read_job(ObjectStore& objects, const rpc::ClusterSecret& secret,
                                     const std::string& key) {
   ASSIGN_OR_RETURN(const object_store::Object object, objects.get(key));
-  for (const rpc::ClusterSecret& accepted_secret : secret.list_accepted_secrets()) {
-    const std::optional<std::string> content =
-        decrypt_bytes(derive_job_secret(accepted_secret), object.content);
-    if (!content) continue;
-    if (derive_job_secret(accepted_secret) != derive_job_secret(secret) &&
-        secret.get_rotation_stage() == rpc::ClusterSecret::RotationStage::kPreviousAccepted)
-      RETURN_IF_ERROR(
-          objects.put_conditionally(key, encrypt_bytes(derive_job_secret(secret), *content), object.etag)
-              .status());
-    proto::BackupJob job;
-    RETURN_IF_ERROR(decode_stored_message(*content, job));
-    return job;
-  }
-  return make_error(StatusCode::kDataLoss, "object {} is damaged or belongs to a cluster with another secret",
-                    key);
+  ASSIGN_OR_RETURN(proto::BackupJob job, decrypt_job(secret, object.content));
+  if (secret.get_rotation_stage() == rpc::ClusterSecret::RotationStage::kPreviousAccepted &&
+      !decrypt_bytes(derive_job_secret(secret), object.content))
+    RETURN_IF_ERROR(objects.put_conditionally(key, encrypt_job(secret, job), object.etag).status());
+  return job;
 }
 
 class FallbackStore final : public ObjectStore {
@@ -96,9 +86,24 @@ std::string get_restoration_key(const proto::BackupJob& job) {
   return fmt::format("{}restoration-{:016x}", kJobPrefix, job.id());
 }
 
+std::string encrypt_job(const rpc::ClusterSecret& secret, const proto::BackupJob& job) {
+  return encrypt_bytes(derive_job_secret(secret), encode_stored_message(job));
+}
+
+StatusOr<proto::BackupJob> decrypt_job(const rpc::ClusterSecret& secret, std::string_view content) {
+  for (const rpc::ClusterSecret& accepted_secret : secret.list_accepted_secrets()) {
+    const std::optional<std::string> message = decrypt_bytes(derive_job_secret(accepted_secret), content);
+    if (!message) continue;
+    proto::BackupJob job;
+    RETURN_IF_ERROR(decode_stored_message(*message, job));
+    return job;
+  }
+  return absl::DataLossError("the job is damaged, or was encrypted with another cluster secret");
+}
+
 Status store_job(ObjectStore& own_objects, const rpc::ClusterSecret& secret, const std::string& key,
                  const proto::BackupJob& job) {
-  return own_objects.put(key, encrypt_bytes(derive_job_secret(secret), encode_stored_message(job)));
+  return own_objects.put(key, encrypt_job(secret, job));
 }
 
 StatusOr<Jobs> read_jobs(ObjectStore& own_objects, const rpc::ClusterSecret& secret) {
@@ -107,8 +112,16 @@ StatusOr<Jobs> read_jobs(ObjectStore& own_objects, const rpc::ClusterSecret& sec
   for (const object_store::ObjectInfo& object : listing) {
     const StatusOr<proto::BackupJob> job = read_job(own_objects, secret, object.key);
     if (absl::IsNotFound(job.status())) continue;
+    const bool is_continuous = object.key == kContinuousJobKey;
+    if (absl::IsDataLoss(job.status())) {
+      (is_continuous ? jobs.continuous_error : jobs.restoration_error) = make_error(
+          StatusCode::kDataLoss, "object {} of the cluster's bucket: {}. {}", object.key, job.status(),
+          is_continuous ? "Run `baton backup create --continuous` or `baton backup stop`"
+                        : "Delete it if that restoration has ended");
+      continue;
+    }
     RETURN_IF_ERROR(job.status());
-    (object.key == kContinuousJobKey ? jobs.continuous.emplace() : jobs.restorations.emplace_back()) = *job;
+    (is_continuous ? jobs.continuous.emplace() : jobs.restorations.emplace_back()) = *job;
   }
   return jobs;
 }

@@ -110,6 +110,23 @@ StatusOr<std::string> read_verified_object(ObjectStore& store, const ListedObjec
   return std::move(stored.content);
 }
 
+StatusOr<std::vector<proto::WalGap>> list_wal_gaps(StorePtr store, TimelineId timeline, Lsn start_lsn,
+                                                   Lsn end_lsn) {
+  ASSIGN_OR_RETURN(const Segments segments, WalArchive(std::move(store), timeline).list_segments(start_lsn));
+  std::vector<proto::WalGap> gaps;
+  const auto add_gap_below = [&](Lsn lsn) {
+    if (start_lsn >= lsn) return;
+    gaps.emplace_back().set_start_lsn(start_lsn.value);
+    gaps.back().set_end_lsn(lsn.value);
+  };
+  for (const auto& [range_end_lsn, range_start_lsn] : merge_segments(segments)) {
+    add_gap_below(std::min(range_start_lsn, end_lsn));
+    start_lsn = range_end_lsn;
+  }
+  add_gap_below(end_lsn);
+  return gaps;
+}
+
 StatusOr<bool> ObjectCopier::copy_objects(ListedObjects objects) {
   RETURN_IF_ERROR(erase_stored_objects(*target, objects));
   // The newest layers go first, because compaction replaces them soonest.
@@ -149,9 +166,11 @@ StatusOr<bool> ObjectCopier::copy_wal(TimelineId timeline, Lsn lsn) {
   });
 }
 
-Status ObjectCopier::copy_optional_object(const std::string& key) const {
+Status ObjectCopier::copy_tail(const std::string& key) const {
   if (key.empty()) return OkStatus();
   ASSIGN_OR_RETURN(const object_store::Object object, source->get(key));
+  proto::HistoryEnd end;
+  RETURN_IF_ERROR(add_context(decode_stored_message(object.content, end), "object " + key));
   return target->put(key, object.content);
 }
 

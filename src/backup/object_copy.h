@@ -22,14 +22,19 @@ StatusOr<ListedObjects> list_manifest_objects(ObjectStore& store, const proto::M
 StatusOr<std::string> read_verified_object(ObjectStore& store, const ListedObjects::value_type& object,
                                            LayerVerifier verify_layer);
 
+/// Returns the ranges between `start_lsn` and `end_lsn` that no WAL object of `timeline` has, in ascending
+/// order.
+StatusOr<std::vector<proto::WalGap>> list_wal_gaps(StorePtr store, TimelineId timeline, Lsn start_lsn,
+                                                   Lsn end_lsn);
+
 /// Copies, in either direction, what `target` lacks. No damaged object is copied. Methods return whether they
 /// have finished: no object but the first is started after `deadline`.
 struct ObjectCopier {
   StatusOr<bool> copy_objects(ListedObjects objects);
   /// Copies the WAL objects that end above `lsn`, and joins small ones.
   StatusOr<bool> copy_wal(TimelineId timeline, Lsn lsn);
-  /// Copies a small object of any format. Does nothing for an empty `key`.
-  [[nodiscard]] Status copy_optional_object(const std::string& key) const;
+  /// Copies the object of a HistoryEnd.tail_key. Does nothing for an empty `key`.
+  [[nodiscard]] Status copy_tail(const std::string& key) const;
 
   StorePtr source;
   StorePtr target;

@@ -3,7 +3,9 @@
 #include <absl/strings/numbers.h>
 #include <spdlog/spdlog.h>
 
+#include <cstring>
 #include <mutex>
+#include <set>
 
 #include "common/checksum.h"
 #include "common/crypto.h"
@@ -15,7 +17,16 @@ namespace {
 
 constexpr size_t kReadWidth = 64;
 
-/// By the start of the chunk's WAL. A WAL object is a chunk without `wal`.
+/// A WAL object is a chunk without `wal` and `batch_key`.
+struct WalChunk {
+  proto::StreamPosition end;
+  Lsn start_lsn;
+  std::string wal;
+  std::string batch_key;
+  bool is_damaged = false;
+};
+
+/// By start_lsn.
 using Chunks = std::multimap<Lsn, WalChunk>;
 
 /// Returns 0 for a malformed key.
@@ -24,8 +35,59 @@ size_t parse_header_bytes(const std::string& key) {
   return absl::SimpleAtoi(key.substr(key.rfind('-') + 1), &header_bytes) ? header_bytes : 0;
 }
 
+/// Returns 0 for a malformed key.
+int64_t parse_upload_time_us(const std::string& key) {
+  int64_t time_us = 0;
+  return absl::SimpleHexAtoi(key.substr(std::strlen(kBatchPrefix), 16), &time_us) ? time_us : 0;
+}
+
+StatusOr<std::vector<WalChunk>> parse_batch(const std::string& key, std::string_view content) {
+  const size_t header_bytes = parse_header_bytes(key);
+  proto::WalBatchHeader header;
+  RETURN_IF_ERROR(decode_stored_message(content.substr(0, header_bytes), header));
+  content.remove_prefix(std::min(header_bytes, content.size()));
+  std::vector<WalChunk> chunks;
+  for (const proto::WalBatchHeader::Chunk& chunk : header.chunks()) {
+    const std::string_view wal = content.substr(0, chunk.size_bytes());
+    content.remove_prefix(wal.size());
+    const uint64_t size_bytes = std::min<uint64_t>(chunk.size_bytes(), chunk.end().lsn());
+    const bool is_damaged = wal.size() != size_bytes || compute_crc32c(wal) != chunk.crc();
+    chunks.push_back({chunk.end(), Lsn(chunk.end().lsn() - size_bytes), std::string(wal), key, is_damaged});
+  }
+  return chunks;
+}
+
+/// `unreadable_keys` are the batches with a damaged header, which can have the WAL of any timeline.
+Status check_tail_end(const proto::BackupEntry& entry, const proto::StreamPosition& end, const Chunks& chunks,
+                      const std::set<std::string>& unreadable_keys) {
+  const Lsn lsn(end.lsn());
+  const auto is_required = [&](const std::string& key) {
+    const int64_t max_time_us = entry.copy().rolled_back_to_us();
+    return !key.empty() && (max_time_us == 0 || parse_upload_time_us(key) <= max_time_us);
+  };
+  const auto make_damage_error = [&](const std::string& key) {
+    return make_error(StatusCode::kDataLoss, "object {}{} is damaged, so the copy ends at {}", kRootPrefix,
+                      key, lsn);
+  };
+  const Lsn sealed_lsn(entry.record().history_end().lsn());
+  for (const std::string& key : unreadable_keys) {
+    if (is_required(key) && parse_upload_time_us(key) > end.time_us() &&
+        (sealed_lsn == Lsn() || lsn < sealed_lsn))
+      return make_damage_error(key);
+  }
+  // A stream adds a chunk only once all earlier WAL is stored, whereas WAL objects arrive in any order.
+  for (const auto& [start_lsn, chunk] : chunks) {
+    if (chunk.end.lsn() <= lsn.value || !is_required(chunk.batch_key)) continue;
+    if (start_lsn <= lsn) return make_damage_error(chunk.batch_key);
+    return make_error(StatusCode::kDataLoss,
+                      "the streamed WAL from {} to {} is missing, so the copy ends there", lsn, start_lsn);
+  }
+  return OkStatus();
+}
+
 void extend_tail(const Chunks& chunks, WalTail& tail) {
   for (const auto& [start_lsn, chunk] : chunks) {
+    if (chunk.is_damaged) continue;
     const Lsn lsn(tail.end.lsn());
     if (start_lsn > lsn) return;
     tail.end.set_time_us(std::max(tail.end.time_us(), chunk.end.time_us()));
@@ -53,21 +115,6 @@ Status WalBatch::upload(const Bucket& bucket) const {
   return bucket.root->put(fmt::format("{}{:016x}-{:016x}-{}", kBatchPrefix, get_unix_time_us(),
                                       generate_random_id(), header.size()),
                           header + wal_);
-}
-
-StatusOr<std::vector<WalChunk>> parse_batch(std::string_view content, size_t header_bytes) {
-  proto::WalBatchHeader header;
-  RETURN_IF_ERROR(decode_stored_message(content.substr(0, header_bytes), header));
-  content.remove_prefix(std::min(header_bytes, content.size()));
-  std::vector<WalChunk> chunks;
-  for (const proto::WalBatchHeader::Chunk& chunk : header.chunks()) {
-    const std::string_view wal = content.substr(0, chunk.size_bytes());
-    content.remove_prefix(wal.size());
-    if (wal.size() == chunk.size_bytes() && wal.size() <= chunk.end().lsn() &&
-        compute_crc32c(wal) == chunk.crc())
-      chunks.push_back({chunk.end(), std::string(wal)});
-  }
-  return chunks;
 }
 
 StatusOr<proto::WalBatchHeader> read_batch_header(const Bucket& bucket, const std::string& key) {
@@ -112,6 +159,7 @@ StatusOr<std::string> read_chunk(const Bucket& bucket, const ChunkLocation& loca
 StatusOr<WalTails> read_wal_tails(const Bucket& bucket, const proto::BackupIndex& index) {
   WalTails tails;
   std::map<uint64_t, Chunks> chunks;
+  std::set<std::string> unreadable_keys;
   for (const proto::BackupEntry& entry : index.entries()) {
     proto::StreamPosition& end = tails[entry.record().timeline()].end;
     end.set_lsn(entry.copy().end_lsn());
@@ -124,29 +172,37 @@ StatusOr<WalTails> read_wal_tails(const Bucket& bucket, const proto::BackupIndex
   RETURN_IF_ERROR(run_in_parallel(pool, kReadWidth, batches.size(), [&](size_t batch_index) {
     const std::string& key = batches[batch_index].key;
     const StatusOr<object_store::Object> object = bucket.root->get(key);
-    auto batch = object.ok() ? parse_batch(object->content, parse_header_bytes(key)) : object.status();
-    if (absl::IsDataLoss(batch.status()))
-      spdlog::warn("skipping the damaged object {}: {}", key, batch.status());
-    if (absl::IsDataLoss(batch.status()) || absl::IsNotFound(batch.status())) return OkStatus();
-    RETURN_IF_ERROR(batch.status());
+    auto batch = object.ok() ? parse_batch(key, object->content) : object.status();
+    if (absl::IsNotFound(batch.status())) return OkStatus();
     const std::lock_guard lock(mutex);
+    if (absl::IsDataLoss(batch.status())) {
+      spdlog::warn("skipping the damaged object {}: {}", key, batch.status());
+      unreadable_keys.insert(key);
+      return OkStatus();
+    }
+    RETURN_IF_ERROR(batch.status());
+    if (std::ranges::any_of(*batch, &WalChunk::is_damaged))
+      spdlog::warn("skipping the damaged WAL of object {}", key);
     for (WalChunk& chunk : *batch) {
       const uint64_t timeline = chunk.end.timeline();
-      const Lsn start_lsn(chunk.end.lsn() - chunk.wal.size());
+      const Lsn start_lsn = chunk.start_lsn;
       if (chunks.contains(timeline) && chunk.end.lsn() >= tails.at(timeline).end.lsn())
         chunks.at(timeline).emplace(start_lsn, std::move(chunk));
     }
     return OkStatus();
   }));
   RETURN_IF_ERROR(run_in_parallel(pool, kReadWidth, index.entries_size(), [&](size_t entry_index) {
-    const uint64_t timeline = index.entries(static_cast<int>(entry_index)).record().timeline();
+    const proto::BackupEntry& entry = index.entries(static_cast<int>(entry_index));
+    const uint64_t timeline = entry.record().timeline();
     if (!chunks.contains(timeline)) return OkStatus();
     WalTail& tail = tails.at(timeline);
+    Chunks own_chunks = std::exchange(chunks.at(timeline), {});
     const log_client::WalArchive archive(bucket.objects, TimelineId(timeline));
     ASSIGN_OR_RETURN(const auto segments, archive.list_segments(Lsn(tail.end.lsn())));
     for (const auto& segment : segments)
-      chunks.at(timeline).emplace(segment.start_lsn, WalChunk())->second.end.set_lsn(segment.end_lsn.value);
-    extend_tail(std::exchange(chunks.at(timeline), {}), tail);
+      own_chunks.emplace(segment.start_lsn, WalChunk())->second.end.set_lsn(segment.end_lsn.value);
+    extend_tail(own_chunks, tail);
+    tail.damage = check_tail_end(entry, tail.end, own_chunks, unreadable_keys);
     return OkStatus();
   }));
   return tails;

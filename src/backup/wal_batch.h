@@ -21,13 +21,6 @@ class WalBatch {
   std::string wal_;
 };
 
-struct WalChunk {
-  proto::StreamPosition end;
-  std::string wal;
-};
-
-/// Omits the chunks that fail their checksum.
-StatusOr<std::vector<WalChunk>> parse_batch(std::string_view content, size_t header_bytes);
 StatusOr<proto::WalBatchHeader> read_batch_header(const Bucket& bucket, const std::string& key);
 
 struct ChunkLocation {
@@ -48,6 +41,8 @@ struct WalTail {
   proto::StreamPosition end;
   /// The WAL that no WAL object has, by its start.
   std::map<Lsn, std::string> parts;
+  /// DataLoss if the tail ends at a damaged or missing object, so that it may lack streamed commits.
+  Status damage;
 };
 
 /// By timeline.

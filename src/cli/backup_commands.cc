@@ -3,6 +3,7 @@
 
 #include <thread>
 
+#include "backup/index.h"
 #include "backup/verification.h"
 #include "cli/commands.h"
 #include "cli/table.h"
@@ -189,9 +190,24 @@ Status restore_backup(ClusterClient& cluster, const Options& options) {
   request.set_accepts_data_loss(options.accepts_data_loss);
   request.set_replaces_passwords(options.replaces_passwords);
   ASSIGN_OR_RETURN(const auto report, cluster.call_role<BackupReport>("controller", request, kCopyTimeout));
+  size_t incomplete_count = 0;
+  for (const BackupReport::Entry& entry : report.entries()) {
+    if (entry.wal_error().empty()) continue;
+    fmt::print(stderr, "baton: tenant {}, timeline {}: in the backup, {}\n", entry.name(),
+               TimelineId(entry.timeline()), entry.wal_error());
+    ++incomplete_count;
+  }
   RETURN_IF_ERROR(add_context(print_report(report, options.is_json), "repeat the command to continue"));
-  if (std::ranges::any_of(report.entries(),
-                          [](const auto& entry) { return entry.state() == "active" && !entry.is_final(); })) {
+  Status wal_status =
+      incomplete_count == 0
+          ? OkStatus()
+          : make_error(
+                StatusCode::kDataLoss,
+                "{} timelines are restored without some of their WAL. If you can repair the backup, purge "
+                "their tenants and restore them again",
+                incomplete_count);
+  if (options.accepts_data_loss &&
+      std::ranges::count(report.entries(), "active", &BackupReport::Entry::state) > 0) {
     fmt::print(stderr,
                "later commits are lost; once a tenant's clients have resolved their tokens, run:\n"
                "  baton tenant set NAME --reset {}\n",
@@ -199,7 +215,7 @@ Status restore_backup(ClusterClient& cluster, const Options& options) {
   }
   fmt::print(stderr,
              "the tenants accept connections, and need the second bucket until their data is copied\n");
-  if (options.skips_wait) return OkStatus();
+  if (options.skips_wait) return wal_status;
   ASSIGN_OR_RETURN(
       const auto status, wait_for_status(cluster, "restorations", [](const BackupReport& current) -> size_t {
         if (current.is_restoration_stopped()) return 0;
@@ -207,7 +223,7 @@ Status restore_backup(ClusterClient& cluster, const Options& options) {
       }));
   if (!status.restoration_error().empty()) return absl::UnavailableError(status.restoration_error());
   fmt::print(stderr, "the cluster's own bucket has all restored data\n");
-  return OkStatus();
+  return wal_status;
 }
 
 Status print_status(ClusterClient& cluster, const Options& options) {
@@ -227,9 +243,18 @@ Status roll_back_backup(const Options& options) {
                       options.time);
   ASSIGN_OR_RETURN(
       const size_t object_count,
-      object_store::roll_back_objects(backup::make_s3_options(settings), backup::kRootPrefix, time));
+      object_store::roll_back_objects(backup::make_s3_options(settings), backup::kRootPrefix,
+                                      std::string(backup::kRootPrefix) + backup::kIndexKey, time));
   fmt::print("{} objects have their earlier state again\n", object_count);
-  return OkStatus();
+  const auto verify_copy = [&]() -> Status {
+    const backup::Bucket bucket = backup::open_bucket(settings);
+    RETURN_IF_ERROR(backup::mark_rolled_back(bucket, absl::ToUnixMicros(time)));
+    ASSIGN_OR_RETURN(const auto report,
+                     backup::verify_backup(bucket, {}, std::nullopt, pageserver::verify_layer));
+    return print_report(report, /*is_json=*/false);
+  };
+  return add_context(verify_copy(),
+                     "the bucket is rolled back, but the copy of that time fails its verification");
 }
 
 }  // namespace

@@ -54,8 +54,8 @@ def wait_for_streams(cluster):
 
     def is_current():
         entries = json.loads(cluster.run("backup", "status", "--json", check=False).stdout)["timelines"]
-        times = [datetime.fromisoformat(entry["complete_until"]) for entry in entries if entry["state"] == "active"]
-        return times and min(times) > start_time
+        times = [entry["complete_until"] for entry in entries if entry["state"] == "active"]
+        return times and all(times) and min(map(datetime.fromisoformat, times)) > start_time
 
     start_time = datetime.now(timezone.utc)
     wait_until(is_current, "the streams")

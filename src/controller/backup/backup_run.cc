@@ -286,6 +286,7 @@ Task<StatusOr<bool>> BackupRun::attempt_copy(TenantRecord record, proto::Timelin
   if (commit_lsn == Lsn()) copy.set_time_us(copies_[record.timeline()].time_us());
   copy.set_wal_start_lsn(wal.start_lsn());
   copy.set_end_lsn(wal.end_lsn());
+  *copy.mutable_wal_gaps() = wal.gaps();
   copies_[record.timeline()] = std::move(copy);
   co_return true;
 }
@@ -359,7 +360,8 @@ Task<StatusOr<bool>> BackupRun::has_restorations() {
   CO_ASSIGN_OR_RETURN(const backup::Jobs jobs, co_await call_bucket([&] {
                         return backup::read_jobs(*cluster_.node.object_store, cluster_.node.secret);
                       }));
-  co_return !std::ranges::all_of(jobs.restorations, &proto::BackupJob::is_copied);
+  co_return !jobs.restoration_error.ok() ||
+      !std::ranges::all_of(jobs.restorations, &proto::BackupJob::is_copied);
 }
 
 Task<Status> BackupRun::collect_garbage(bool includes_objects) {

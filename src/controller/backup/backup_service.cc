@@ -2,6 +2,7 @@
 
 #include "common/crypto.h"
 #include "controller/backup/concurrency.h"
+#include "controller/backup/continuous_job.h"
 #include "controller/backup/restoration.h"
 #include "controller/backup/tenant_holds.h"
 
@@ -42,6 +43,11 @@ Task<StatusOr<backup::Jobs>> BackupService::read_jobs() {
   co_return co_await call_bucket([&] { return backup::read_jobs(*node.object_store, node.secret); });
 }
 
+Task<StatusOr<backup::Jobs>> BackupService::read_reconciled_jobs() {
+  if (cluster_.node.object_store) CO_RETURN_IF_ERROR(co_await reconcile_continuous_job(&cluster_));
+  co_return co_await read_jobs();
+}
+
 /// Two endpoints can lead to one bucket, so this looks for an object instead of comparing names.
 Task<Status> BackupService::check_is_other_bucket(proto::BackupBucket settings) {
   co_return co_await call_bucket([&] {
@@ -67,7 +73,7 @@ Task<StatusOr<proto::BackupReport>> BackupService::create_backup(proto::CreateBa
   CO_ASSIGN_OR_RETURN(
       const backup::Records held_records,
       co_await hold_tenants(&cluster_, {request.tenant_names().begin(), request.tenant_names().end()}));
-  CO_ASSIGN_OR_RETURN(const backup::Jobs jobs, co_await read_jobs());
+  CO_ASSIGN_OR_RETURN(const backup::Jobs jobs, co_await read_reconciled_jobs());
   CO_RETURN_IF_ERROR(co_await check_is_other_bucket(request.bucket()));
   proto::BackupJob job;
   std::vector<uint64_t> held_timelines;
@@ -93,10 +99,7 @@ Task<StatusOr<proto::BackupReport>> BackupService::create_backup(proto::CreateBa
   CO_RETURN_IF_ERROR((co_await BackupRun::begin(&cluster_, request.bucket(), {}, {})).status());
   job.set_id(generate_random_id());
   *job.mutable_bucket() = request.bucket();
-  CO_RETURN_IF_ERROR(co_await call_bucket([&] {
-    return backup::store_job(*cluster_.node.object_store, cluster_.node.secret, backup::kContinuousJobKey,
-                             job);
-  }));
+  CO_RETURN_IF_ERROR(co_await replace_continuous_job(&cluster_, job));
   co_await announce_changed_jobs();
   proto::BackupReport report;
   report.set_job_id(job.id());
@@ -107,8 +110,7 @@ Task<StatusOr<proto::BackupReport>> BackupService::create_backup(proto::CreateBa
 
 Task<StatusOr<proto::Empty>> BackupService::stop_backup(proto::StopBackupRequest /*request*/) {
   if (!cluster_.node.object_store) co_return proto::Empty();
-  CO_RETURN_IF_ERROR(
-      co_await call_bucket([&] { return cluster_.node.object_store->remove({backup::kContinuousJobKey}); }));
+  CO_RETURN_IF_ERROR(co_await replace_continuous_job(&cluster_, std::nullopt));
   co_await announce_changed_jobs();
   co_await cluster_.call_live_nodes<proto::StreamPositions>(
       list_node_ids(cluster_, kPageServer), proto::SetBackupStreamsRequest(), kRequestTimeout);
@@ -140,8 +142,10 @@ Task<StatusOr<proto::BackupReport>> BackupService::get_status(proto::GetBackupSt
     if (request.is_forwarded()) co_return absl::UnavailableError("this controller is not the leader");
     co_return co_await read_status_of_other_controller();
   }
-  const StatusOr<backup::Jobs> jobs = co_await read_jobs();
-  if (!continuous_backup_) CO_RETURN_IF_ERROR(jobs.status());
+  // A running backup reports its lag without etcd.
+  const StatusOr<backup::Jobs> jobs = co_await (continuous_backup_ ? read_jobs() : read_reconciled_jobs());
+  if (!continuous_backup_) CO_RETURN_IF_ERROR(jobs.ok() ? jobs->continuous_error : jobs.status());
+  if (jobs.ok() && continuous_backup_ && !jobs->continuous) reload_time_ = {};
   if (jobs.ok() && jobs->continuous && !continuous_backup_) {
     reload_time_ = {};
     co_return absl::UnavailableError("the leading controller has not started the continuous backup yet");
@@ -157,7 +161,8 @@ Task<StatusOr<proto::BackupReport>> BackupService::get_status(proto::GetBackupSt
     report.set_restoration_error(std::string(error.message()));
     report.set_is_restoration_stopped(absl::IsDataLoss(error) && running_restoration_ids_.empty());
   }
-  if (!jobs.ok()) report.set_restoration_error(std::string(jobs.status().message()));
+  if (const Status error = jobs.ok() ? jobs->restoration_error : jobs.status(); !error.ok())
+    report.set_restoration_error(std::string(error.message()));
   report.set_time_us(get_unix_time_us());
   co_return report;
 }
@@ -189,8 +194,9 @@ Task<> BackupService::run_jobs() {
 }
 
 Task<Status> BackupService::start_stored_jobs() {
-  CO_ASSIGN_OR_RETURN(const backup::Jobs jobs, co_await read_jobs());
-  if (continuous_backup_ && (!jobs.continuous || jobs.continuous->id() != continuous_backup_->get_job_id()))
+  CO_ASSIGN_OR_RETURN(const backup::Jobs jobs, co_await read_reconciled_jobs());
+  if (continuous_backup_ && jobs.continuous_error.ok() &&
+      (!jobs.continuous || jobs.continuous->id() != continuous_backup_->get_job_id()))
     stop_continuous_backup();
   if (jobs.continuous && !continuous_backup_) {
     continuous_backup_ = std::make_shared<ContinuousBackup>(cluster_, *jobs.continuous, copy_interval_);
@@ -199,7 +205,7 @@ Task<Status> BackupService::start_stored_jobs() {
   for (const proto::BackupJob& job : jobs.restorations) {
     if (running_restoration_ids_.insert(job.id()).second) spawn(cluster_.node.executor, run_restoration(job));
   }
-  co_return OkStatus();
+  co_return jobs.continuous_error;
 }
 
 void BackupService::stop_continuous_backup() {

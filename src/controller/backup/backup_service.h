@@ -23,6 +23,8 @@ class BackupService {
 
   Task<StatusOr<proto::BackupReport>> read_status_of_other_controller();
   Task<StatusOr<backup::Jobs>> read_jobs();
+  /// Needs etcd. See reconcile_continuous_job.
+  Task<StatusOr<backup::Jobs>> read_reconciled_jobs();
   Task<Status> check_is_other_bucket(proto::BackupBucket settings);
   Task<> announce_changed_jobs();
   Task<> run_jobs();

@@ -4,7 +4,7 @@
 
 #include "backup/index.h"
 #include "backup/jobs.h"
-#include "backup/wal_batch.h"
+#include "backup/verification.h"
 #include "catalog/extensions.h"
 #include "catalog/timeline_records.h"
 #include "common/crypto.h"
@@ -45,6 +45,8 @@ struct Adoption {
   /// An earlier call has restored a later timeline of the tenant, so the stored end must not change.
   bool is_continued = false;
   Status status;
+  /// The backup lacks some WAL, which does not stop the restoration.
+  Status wal_error;
 };
 
 /// Returns the timelines of the records that pass `predicate`, and those that they have replaced.
@@ -136,6 +138,7 @@ class Restoration {
         status = co_await plan_and_pin();
       co_return status;
     }));
+    co_await run_step(&Restoration::check_wal);
     co_await run_step(&Restoration::store_history);
     // A former timeline without a record would count as expired once its tenant exists.
     std::map<TenantId, Status> statuses;
@@ -150,6 +153,7 @@ class Restoration {
       auto& entry = *report_.add_entries() =
           backup::describe_copy(adoption.record, adoption.entry.copy(), adoption.status);
       if (adoption.is_undeleted) entry.set_state("active");
+      entry.set_wal_error(std::string(adoption.wal_error.message()));
     }
     CO_RETURN_IF_ERROR(co_await start_retentions());
     co_return report_;
@@ -249,6 +253,15 @@ class Restoration {
         !keys.empty() &&
         (co_await call_bucket([&] { return backup::read_message(*bucket_.root, keys[0], manifest); })).ok();
     co_return is_read ? manifest.family() : adoption->record.timeline();
+  }
+
+  Task<Status> check_wal(Adoption* adoption) {
+    const Status status = co_await call_bucket([&] {
+      return backup::check_wal_is_complete(bucket_, adoption->entry, tails_.at(adoption->record.timeline()));
+    });
+    if (!absl::IsDataLoss(status)) co_return status;
+    adoption->wal_error = status;
+    co_return OkStatus();
   }
 
   /// The record precedes the objects, because the tombstone of an earlier restoration would delete them.

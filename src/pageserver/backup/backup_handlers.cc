@@ -62,10 +62,12 @@ StatusOr<proto::WalCopy> copy_wal(const node::Node& node, const proto::CopyWalRe
   ASSIGN_OR_RETURN(const auto oldest_segments, WalArchive(copier.source, timeline).list_segments(Lsn(), 1));
   const Lsn start_lsn =
       oldest_segments.empty() ? replay_lsn : std::min(replay_lsn, oldest_segments[0].start_lsn);
-  RETURN_IF_ERROR(copier.copy_optional_object(request.tail_key()));
+  RETURN_IF_ERROR(copier.copy_tail(request.tail_key()));
   ASSIGN_OR_RETURN(const bool is_complete, copier.copy_wal(timeline, start_lsn));
   ASSIGN_OR_RETURN(const Lsn end_lsn, WalArchive(copier.target, timeline).find_contiguous_end(replay_lsn));
+  ASSIGN_OR_RETURN(const auto gaps, backup::list_wal_gaps(copier.target, timeline, start_lsn, replay_lsn));
   proto::WalCopy reply;
+  reply.mutable_gaps()->Add(gaps.begin(), gaps.end());
   reply.set_start_lsn(start_lsn.value);
   reply.set_end_lsn(is_complete ? end_lsn.value : 0);
   reply.set_copied_bytes(copier.copied_bytes);
@@ -91,16 +93,44 @@ StatusOr<bool> restore_metadata(const backup::Bucket& bucket, const proto::Backu
   for (; key.shard.index < key.shard.count; ++key.shard.index) {
     ASSIGN_OR_RETURN(const proto::Manifest manifest,
                      read_copied_manifest(bucket, entry.copy(), key.shard.index));
-    for (const proto::HistoryInfo& history : manifest.history())
-      RETURN_IF_ERROR(copier.copy_optional_object(history.object_key()));
+    // Damage must not keep the tenant from starting. restore_layers reports it, and copies the repaired
+    // object.
+    for (const proto::HistoryInfo& history : manifest.history()) {
+      ASSIGN_OR_RETURN(const object_store::Object object, copier.source->get(history.object_key()));
+      RETURN_IF_ERROR(copier.target->put(history.object_key(), object.content));
+    }
     // The timeline has no owner in this cluster, so no other write can conflict.
     RETURN_IF_ERROR(copier.target->put(get_manifest_key(to_string(key)), encode_stored_message(manifest)));
     RETURN_IF_ERROR(register_family_member(*copier.target, TimelineId(manifest.family()), key));
     replay_lsn = std::min(replay_lsn, get_uploaded_lsn(manifest));
   }
-  RETURN_IF_ERROR(
-      copier.copy_optional_object(entry.copy().is_final() ? entry.record().history_end().tail_key() : ""));
+  RETURN_IF_ERROR(copier.copy_tail(entry.copy().is_final() ? entry.record().history_end().tail_key() : ""));
   return copier.copy_wal(key.timeline, replay_lsn);
+}
+
+/// Fails if the backup's history object is damaged, and otherwise replaces a damaged copy of it.
+Status repair_history_object(const std::string& key, ObjectCopier& copier) {
+  ASSIGN_OR_RETURN(const std::string content,
+                   backup::read_verified_object(*copier.source, {key, {}}, verify_layer));
+  const Status status = backup::read_verified_object(*copier.target, {key, {}}, verify_layer).status();
+  if (absl::IsDataLoss(status)) return copier.target->put(key, content);
+  return absl::IsNotFound(status) ? OkStatus() : status;
+}
+
+StatusOr<bool> restore_layers(const proto::Manifest& manifest, ObjectCopier& copier) {
+  proto::Manifest intact = manifest;
+  intact.clear_history();
+  Status damage;
+  for (const proto::HistoryInfo& history : manifest.history()) {
+    const Status status = repair_history_object(history.object_key(), copier);
+    if (!absl::IsDataLoss(status) && !absl::IsNotFound(status)) RETURN_IF_ERROR(status);
+    if (status.ok()) *intact.add_history() = history;
+    damage.Update(status);
+  }
+  ASSIGN_OR_RETURN(auto objects, backup::list_manifest_objects(*copier.source, intact));
+  ASSIGN_OR_RETURN(const bool is_complete, copier.copy_objects(std::move(objects)));
+  if (is_complete) RETURN_IF_ERROR(damage);
+  return is_complete;
 }
 
 StatusOr<bool> restore_part(const node::Node& node, const proto::RestoreObjectsRequest& request) {
@@ -115,8 +145,7 @@ StatusOr<bool> restore_part(const node::Node& node, const proto::RestoreObjectsR
     return copier.copy_wal(TimelineId(entry.record().timeline()), Lsn(entry.copy().wal_start_lsn()));
   ASSIGN_OR_RETURN(const proto::Manifest manifest,
                    read_copied_manifest(bucket, entry.copy(), request.shard_index()));
-  ASSIGN_OR_RETURN(auto objects, backup::list_manifest_objects(*bucket.objects, manifest));
-  return copier.copy_objects(std::move(objects));
+  return restore_layers(manifest, copier);
 }
 
 StatusOr<proto::RestorationProgress> restore_objects(const node::Node& node,

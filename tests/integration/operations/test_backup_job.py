@@ -1,0 +1,55 @@
+"""An older copy of the cluster's bucket neither ends, revives nor blocks the continuous backup."""
+
+import json
+
+from support.control_plane import make_s3_client
+from support.items import create_item_tenant, insert_item, list_items
+from support.page_store import list_objects
+from support.second_bucket import wait_for_streams
+
+JOB_KEY = "backup-jobs/continuous"
+
+
+def restart_controller(cluster):
+    cluster.stop_node("controller-1")
+    cluster.start_node("controller-1")
+
+
+def get_continuous_bucket(cluster):
+    return json.loads(cluster.run("backup", "status", "--json").stdout)["continuous_bucket"]
+
+
+def test_backup_continues_without_its_job_object_and_stays_stopped_with_it(cluster, bucket):
+    client = make_s3_client(cluster)
+    url = create_item_tenant(cluster, "depot")
+    bucket.run_backup(cluster, "create", "--continuous")
+    content = client.get_object(Bucket="baton", Key=JOB_KEY)["Body"].read()
+    client.delete_object(Bucket="baton", Key=JOB_KEY)
+    restart_controller(cluster)
+    assert get_continuous_bucket(cluster) is not None
+    insert_item(url, 1)
+    wait_for_streams(cluster)
+    cluster.run("backup", "stop")
+
+    client.put_object(Bucket="baton", Key=JOB_KEY, Body=content)
+    restart_controller(cluster)
+    assert get_continuous_bucket(cluster) is None and not list_objects(cluster, JOB_KEY)
+    bucket.run_backup(bucket, "restore", "--tenant=depot", "--accept-data-loss")
+    assert list_items(bucket.get_url("depot")) == [1]
+
+
+def test_unreadable_job_objects_block_no_backup(cluster, bucket):
+    def write_unreadable_job(key):
+        make_s3_client(cluster).put_object(Bucket="baton", Key=key, Body=b"encrypted with a former secret" * 4)
+
+    write_unreadable_job(JOB_KEY)
+    assert JOB_KEY in cluster.run("backup", "status", check=False).stderr
+    bucket.run_backup(cluster, "create", "--continuous")
+    write_unreadable_job(JOB_KEY)
+    assert get_continuous_bucket(cluster) is not None
+
+    write_unreadable_job(JOB_KEY)
+    write_unreadable_job("backup-jobs/restoration-0000000000000001")
+    restart_controller(cluster)
+    wait_for_streams(cluster)
+    assert "restoration-0000000000000001" in cluster.run("backup", "status", check=False).stderr
