@@ -175,7 +175,7 @@ class ProxyService final : public node::Service {
     CO_ASSIGN_OR_RETURN(ClientLogin::Result login,
                         co_await login_->log_in(client, std::move(packet), is_replica));
     if (!is_replica && requests_logical_replication(login.identity.packet)) {
-      const catalog::TenantPtr tenant = node_->catalog->find_tenant(tenant_name);
+      const catalog::TenantPtr tenant = node_->catalog->find_tenant(login.identity.route.tenant_name);
       if (tenant != nullptr && catalog::has_logical_wal(*tenant))
         co_return co_await start_replication(client, std::move(login));
     }

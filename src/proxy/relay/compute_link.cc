@@ -190,7 +190,7 @@ Status ComputeLink::handle_session_message(ClientConnection& connection, const l
   } else if (message.type == link::MessageType::kStateUpdate) {
     ASSIGN_OR_RETURN(const link::StateUpdate update, link::parse_state_update(message.body));
     session.handle_state_change(StateChange(update.key, update.value));
-    return OkStatus();
+    if (session.get_phase() != Phase::kClosed) return OkStatus();
   } else if (message.type == link::MessageType::kCredit) {
     ASSIGN_OR_RETURN(const uint64_t size_bytes, link::parse_number(message.body));
     session.handle_credit(size_bytes);

@@ -36,8 +36,27 @@ void ClientSession::handle_client_bytes(std::string_view bytes) {
     // This drops the rest of a failed COPY, which needs no compute and would otherwise block the input.
     requests_.rewind();
   }
+  enforce_memory_limit();
   send_requests();
   close_if_client_is_done();
+}
+
+size_t ClientSession::get_memory_bytes() const {
+  const uint64_t held_state_offset =
+      has_held_replies() ? held_chunks_.front().state_offset : next_state_offset_;
+  return requests_.get_memory_bytes() + state_.get_memory_bytes() +
+         (received_state_bytes_ - held_state_offset) + held_chunks_.size() * sizeof(HeldChunk) +
+         held_bytes_.size() + client_output_.size();
+}
+
+/// Backpressure is no alternative: only further input ends skipped requests, and state changes need no
+/// credit.
+void ClientSession::enforce_memory_limit() {
+  if (get_memory_bytes() <= kMaxMemoryBytes) return;
+  terminate(
+      fmt::format("the session exceeds the proxy's limit of {} MB for its state, its unanswered requests "
+                  "and its undelivered replies",
+                  kMaxMemoryBytes / kMiB));
 }
 
 void ClientSession::handle_client_end() {
@@ -186,6 +205,8 @@ void ClientSession::send_requests() {
     send_data(bytes);
     requests_.mark_sent(bytes.size(), primary_ != nullptr ? primary_->get_commit_lsn() : Lsn());
   }
+  requests_.set_uncredited_bytes(parameters_.window_bytes -
+                                 std::min(parameters_.window_bytes, send_credit_bytes_));
   // Repeating the notices can take as long as the whole statement.
   if (is_cancel_pending_ && (!is_restoring_transaction() || view_.is_repeating_notice()) &&
       !std::exchange(is_cancel_sent_, true))

@@ -39,6 +39,7 @@ struct ReplyChunk {
 /// - A request is sent again only if the earlier attempt is proved to have had no effect.
 /// - A request is sent only once the compute is known to be in the transaction that the client expects.
 /// - The proxy sends an error of its own only in place of a reply that the client awaits.
+/// - A session that retains more than kMaxMemoryBytes is closed.
 class ClientSession {
  public:
   enum class Phase {
@@ -78,6 +79,9 @@ class ClientSession {
   static constexpr size_t kMaxWholeMessageBytes = 32 * kKiB;
   /// Messages up to this size are forwarded only when complete, so that an error can follow them.
   static constexpr size_t kMaxHeldMessageBytes = 2 * kMiB;
+  /// The limit of get_memory_bytes. A compute reports at most 64 MiB of state, of which a session can have
+  /// the applied, a pending and a held version.
+  static constexpr size_t kMaxMemoryBytes = 200 * kMiB;
   /// A request that crashes every compute must not be repeated forever.
   static constexpr int kMaxRepetitionCount = 2;
   /// The same for a request that ends its link or term without a reported crash.
@@ -185,6 +189,8 @@ class ClientSession {
            portability_ == Portability::kPortable && answered_offset_ == requests_.get_sent_offset();
   }
   [[nodiscard]] Portability get_portability() const { return portability_; }
+  /// Returns the size of everything that grows with the client's input or the compute's output.
+  [[nodiscard]] size_t get_memory_bytes() const;
 
  private:
   /// The reply that an attachment expects before those to the client's requests.
@@ -197,6 +203,8 @@ class ClientSession {
     Portability portability = Portability::kPortable;
     std::optional<uint64_t> consumed_input_bytes;
     std::vector<StateChange> state_changes;
+    /// The value of received_state_bytes_ before `state_changes`.
+    uint64_t state_offset = 0;
   };
 
   // client_session.cc
@@ -210,6 +218,7 @@ class ClientSession {
   void send_data(std::string_view bytes);
   void return_credit();
   void close_if_client_is_done();
+  void enforce_memory_limit();
   void send_fatal_error(std::string_view message);
   void close_with_error(std::string_view code, std::string_view cause);
   [[nodiscard]] std::string_view get_closing_sqlstate() const;
@@ -308,6 +317,9 @@ class ClientSession {
   size_t uncredited_reply_bytes_ = 0;
   std::deque<HeldChunk> held_chunks_;
   std::vector<StateChange> next_state_changes_;
+  /// The total size of the state changes that have arrived, and its value before next_state_changes_.
+  uint64_t received_state_bytes_ = 0;
+  uint64_t next_state_offset_ = 0;
   /// From held_start_ on: the start of an incomplete message, which is released_bytes_ long, and then the
   /// bytes of held_chunks_.
   std::string held_bytes_;

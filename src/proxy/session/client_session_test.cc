@@ -24,6 +24,28 @@ TEST_F(ClientSessionTest, HoldsReplyAndItsSuccessorsUntilItsDependencyIsCommitte
   EXPECT_EQ(read_client(), "C Z:I D Z:I");
 }
 
+TEST_F(ClientSessionTest, CountsStateUntilItIsReplacedOrErased) {
+  const size_t initial_bytes = session_.get_memory_bytes();
+  const auto get_growth_mib = [&] { return (session_.get_memory_bytes() - initial_bytes + kKiB) / kMiB; };
+  run_request("Q:begin", "C:BEGIN Z:T");
+  for (int index = 0; index < 3; ++index) {
+    send_request("Q:set");
+    session_.handle_state_change({"key", std::string(kMiB, 'x')});
+    send_reply("C:SET Z:T");
+  }
+  EXPECT_EQ(get_growth_mib(), 3);
+  confirm_tickets();
+  EXPECT_EQ(get_growth_mib(), 1);
+  read_client();
+  send_request("Q:commit");
+  deliver_reply("C:COMMIT Z:I");
+  EXPECT_EQ(get_growth_mib(), 1);
+  send_request("Q:reset");
+  session_.handle_state_change({"key", std::nullopt});
+  deliver_reply("C:RESET Z:I");
+  EXPECT_EQ(get_growth_mib(), 0);
+}
+
 TEST_F(ClientSessionTest, SendsNoMoreThanItsCreditAndThenStopsReading) {
   session_.handle_client_bytes(encode_message('Q', std::string(2 * kWindowBytes, 'x')));
   EXPECT_EQ(compute_input_.size(), kWindowBytes);

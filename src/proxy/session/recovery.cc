@@ -182,6 +182,7 @@ void ClientSession::detach() {
   setup_step_ = SetupStep::kDone;
   held_chunks_.clear();
   next_state_changes_.clear();
+  next_state_offset_ = received_state_bytes_;
   held_bytes_.clear();
   held_start_ = released_bytes_ = uncredited_reply_bytes_ = 0;
   partial_reply_bytes_ = partial_reply_checksum_ = 0;

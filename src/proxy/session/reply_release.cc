@@ -37,9 +37,13 @@ void ClientSession::handle_state_change(StateChange change) {
     is_interruption_confirmed_ = true;
     return;
   }
-  if (change.first != kOutsideEffectKey) return next_state_changes_.push_back(std::move(change));
-  has_outside_effect_ = true;
-  output_.send_credit(0);
+  if (change.first == kOutsideEffectKey) {
+    has_outside_effect_ = true;
+    return output_.send_credit(0);
+  }
+  received_state_bytes_ += measure_entry_bytes(change.first, change.second);
+  next_state_changes_.push_back(std::move(change));
+  enforce_memory_limit();
 }
 
 void ClientSession::handle_reply(const ReplyChunk& chunk) {
@@ -53,9 +57,11 @@ void ClientSession::handle_reply(const ReplyChunk& chunk) {
                           .dependency_lsn = chunk.dependency_lsn,
                           .portability = chunk.portability,
                           .consumed_input_bytes = chunk.consumed_input_bytes,
-                          .state_changes = std::exchange(next_state_changes_, {})});
+                          .state_changes = std::exchange(next_state_changes_, {}),
+                          .state_offset = std::exchange(next_state_offset_, received_state_bytes_)});
   if (primary_ != nullptr) term_check_->request_commit(*primary_, chunk.dependency_lsn);
   release_replies();
+  enforce_memory_limit();
 }
 
 void ClientSession::handle_session_closed() {
@@ -337,6 +343,7 @@ void ClientSession::finish_request(uint64_t consumed_offset) {
     interruption_counts_ = {};
     is_cancel_pending_ = false;
   }
+  if (!view_.is_repeating()) state_.discard_saved_changes();
   if (view_.is_in_transaction() && view_.is_repeatable()) return;
   requests_.remove_answered_requests();
   state_.apply_pending_changes();

@@ -117,6 +117,10 @@ void RequestQueue::mark_sent(size_t size_bytes, Lsn start_lsn) {
     request.was_sent = true;
     request.was_complete_when_sent = request.terminator != 0;
   }
+}
+
+void RequestQueue::set_uncredited_bytes(size_t size_bytes) {
+  uncredited_bytes_ = size_bytes;
   trim_buffer();
 }
 
@@ -181,8 +185,8 @@ bool RequestQueue::skip_first_messages(uint32_t message_count) {
 }
 
 void RequestQueue::trim_buffer() {
-  const uint64_t min_offset =
-      std::max(retained_offset_, sent_offset_ - std::min<uint64_t>(sent_offset_, kMaxRetainedBytes));
+  const uint64_t max_distance = uncredited_bytes_ + kMaxRetainedBytes - 1;
+  const uint64_t min_offset = std::max(retained_offset_, sent_offset_ - std::min(sent_offset_, max_distance));
   const auto request = std::ranges::lower_bound(requests_, min_offset, {}, &Request::start_offset);
   retained_offset_ =
       request == requests_.end() ? sent_offset_ : std::min(sent_offset_, request->start_offset);

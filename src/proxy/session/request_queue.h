@@ -13,8 +13,11 @@ namespace baton::proxy {
 /// may have to be repeated on another compute. Offsets count bytes from the start of that input.
 class RequestQueue {
  public:
-  /// A request is no longer retained once this much has been sent since its first byte.
+  /// A request is no longer retained once the compute has returned credit for this much since its first byte.
+  /// This exceeds a gateway's input ring, so a request that has not started is always retained.
   static constexpr size_t kMaxRetainedBytes = 1 * kMiB;
+  /// An upper bound for the memory of a Request, with the overhead of its container and of the allocator.
+  static constexpr size_t kRequestMemoryBytes = 128;
 
   /// The messages through a Sync, Query or FunctionCall. A Flush or COPY message does not start a request.
   struct Request {
@@ -41,7 +44,12 @@ class RequestQueue {
     bool was_complete_when_sent = false;
   };
 
+  static_assert(sizeof(Request) < kRequestMemoryBytes);
+
   void append_bytes(std::string_view bytes);
+  [[nodiscard]] size_t get_memory_bytes() const {
+    return buffer_.size() + requests_.size() * kRequestMemoryBytes;
+  }
   /// After either of these, further input is ignored.
   [[nodiscard]] bool has_terminate_message() const { return has_terminate_message_; }
   [[nodiscard]] bool has_invalid_message() const { return has_invalid_message_; }
@@ -49,6 +57,8 @@ class RequestQueue {
   [[nodiscard]] std::string_view get_unsent_bytes() const;
   /// `start_lsn` applies to the requests whose first byte is among the `size_bytes`.
   void mark_sent(size_t size_bytes, Lsn start_lsn);
+  /// Sets how many of the last sent bytes may still wait in the gateway, and drops what is not retained.
+  void set_uncredited_bytes(size_t size_bytes);
   /// Returns the offset at or beyond which every later request starts.
   [[nodiscard]] uint64_t get_scanned_offset() const { return scan_offset_; }
   [[nodiscard]] uint64_t get_sent_offset() const { return sent_offset_; }
@@ -100,6 +110,7 @@ class RequestQueue {
   std::string buffer_;
   uint64_t buffer_offset_ = 0;
   uint64_t retained_offset_ = 0;
+  size_t uncredited_bytes_ = 0;
   /// These two exceed the end of the buffer while the rest of a message is still to arrive.
   uint64_t sent_offset_ = 0;
   uint64_t scan_offset_ = 0;

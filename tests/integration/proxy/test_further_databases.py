@@ -65,3 +65,11 @@ def test_wrong_shared_and_replaced_passwords_select_no_tenant(cluster):
 
     cluster.run("tenant", "branch", "main", "copy", "--keep-passwords")
     assert "baton.tenant=NAME" in run_psql(cluster.get_url("copy", admin=True), r"\c postgres", check=False).stderr
+
+
+def test_replication_connection_reaches_a_further_database(cluster):
+    cluster.create_tenant("source", settings={"wal_level": "logical"})
+    url = cluster.get_url("source", admin=True)
+    run_psql(url, "CREATE DATABASE archive")
+    run_program("pg_recvlogical", "--dbname", f"{url}?dbname=archive", "--slot=feed", "--create-slot")
+    assert run_psql(url, "SELECT database FROM pg_replication_slots").stdout == "archive\n"

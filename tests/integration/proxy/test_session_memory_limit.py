@@ -1,0 +1,70 @@
+"""Whatever a session sends, the proxy retains a bounded amount for it, and other sessions continue."""
+
+import contextlib
+import re
+import resource
+import signal
+from pathlib import Path
+
+import psutil
+import pytest
+
+from support.processes import resume_processes, send_signal
+from support.protocol_client import SYNC, ProtocolClient, encode_close, encode_parse, encode_query
+
+MIB = 1 << 20
+MAX_GROWTH_BYTES = 400 * MIB
+
+
+@pytest.fixture
+def client(new_cluster):
+    """A session of a proxy whose allocations fail beyond MAX_GROWTH_BYTES. Another session must outlast the test."""
+    new_cluster.start(node_options={"proxy.wait_limit": "60s"})
+    proxy_pid = new_cluster.get_node("proxy-1")["pid"]
+    with new_cluster.connect() as other_session, contextlib.closing(ProtocolClient(new_cluster.get_url())) as client:
+        data_bytes = int(re.search(r"VmData:\s+(\d+)", Path(f"/proc/{proxy_pid}/status").read_text())[1]) * 1024
+        resource.prlimit(proxy_pid, resource.RLIMIT_DATA, (data_bytes + MAX_GROWTH_BYTES, resource.RLIM_INFINITY))
+        yield client
+        assert other_session.execute("SELECT 1").fetchall() == [(1,)]
+
+
+def check_limit_error(client):
+    *_, message = iter(client.read_message, None)
+    assert message[:3] == ("E", "FATAL", "08007")
+    assert "limit of 200 MB" in message[3]
+
+
+def test_transaction_that_replaces_a_large_statement_continues(client):
+    client.query("BEGIN")
+    for index in range(60):
+        client.query(encode_close("report") + encode_parse("report", f"SELECT {index} -- {'x' * 8 * MIB}") + SYNC)
+    assert client.query("EXECUTE report") == [("59",)]
+
+
+def test_skipped_requests_end_only_their_session(client):
+    client.socket.sendall(encode_parse("", "SELECT FROM absent"))
+    with contextlib.suppress(ConnectionError):
+        for _ in range(60):
+            client.socket.sendall(encode_query("") * (MIB // 6))
+    check_limit_error(client)
+
+
+def test_held_state_changes_end_only_their_session(new_cluster, client):
+    client.query(f"SELECT length(set_config('app.context', repeat('x', {8 * MIB}), false))")
+    keepers = [psutil.Process(node["pid"]) for node in new_cluster.list_nodes("keeper")[:2]]
+    send_signal(keepers, signal.SIGSTOP)
+    try:
+        client.socket.sendall(b"".join(encode_query(f"SET app.step = {index}") for index in range(80)))
+        check_limit_error(client)
+    finally:
+        resume_processes(keepers)
+
+
+def test_session_with_the_largest_movable_state_changes_it_and_moves(cluster):
+    with cluster.connect() as connection:
+        connection.execute(f"SELECT length(set_config('app.context', repeat('x', {63 * MIB}), false))")
+        for statement in ("BEGIN", "SET app.step = 1", "SET app.step = 2", "COMMIT"):
+            connection.execute(statement)
+        cluster.swap()
+        statement = "SELECT length(current_setting('app.context')), current_setting('app.step')"
+        assert connection.execute(statement).fetchall() == [(63 * MIB, "2")]
