@@ -12,6 +12,7 @@ extern "C" {
 #include "catalog/pg_class_d.h"
 #include "catalog/pg_inherits.h"
 #include "tcop/utility.h"
+#include "utils/guc_hooks.h"
 #include "utils/inval.h"
 #include "utils/lsyscache.h"
 #include "utils/relcache.h"
@@ -179,7 +180,10 @@ void attach_caches() {
   // Its entries here may be older than those that it has used on another backend since.
   if (std::exchange(session.last_backend_pid, MyProcPid) != MyProcPid || lost_plans)
     session.cache_owner_id = allocate_session_id();
-  if (std::exchange(CacheOwnerId, session.cache_owner_id) != session.cache_owner_id) drop_private_entries();
+  if (std::exchange(CacheOwnerId, session.cache_owner_id) == session.cache_owner_id) return;
+  drop_private_entries();
+  // PostgreSQL caches the OID that the previous session's search_path gave this setting's name.
+  assign_default_text_search_config(/*newval=*/nullptr, /*extra=*/nullptr);
 }
 
 void record_plan_discard(bool is_session_change) {
