@@ -11,6 +11,7 @@
 
 extern "C" {
 #include "access/xact.h"
+#include "access/xlog.h"
 #include "catalog/namespace.h"
 #include "catalog/pg_database_d.h"
 #include "catalog/pg_type_d.h"
@@ -20,6 +21,7 @@ extern "C" {
 #include "replication/outcome_tokens.h"
 #include "replication/walreceiver.h"
 #include "replication/worker_internal.h"
+#include "storage/proc.h"
 #include "utils/acl.h"
 #include "utils/array.h"
 #include "utils/builtins.h"
@@ -36,11 +38,14 @@ constexpr const char* kSearchPathQuery = "SELECT pg_catalog.current_schemas(fals
 constexpr const char* kPublisherQuery = "SELECT 'pg_source_tokens' WHERE false";
 
 post_parse_analyze_hook_type previous_analyze_hook = nullptr;
+/// The last transaction that has received rows of a source.
+LocalTransactionId receiving_transaction_id = InvalidLocalTransactionId;
 
 bool has_extension() { return OidIsValid(get_extension_oid("baton", /*missing_ok=*/true)); }
 
 /// Returns whether the source is new.
 bool record_source(const char* source_name) {
+  receiving_transaction_id = MyProc->vxid.lxid;
   if (!has_extension() &&
       object_aclcheck(DatabaseRelationId, MyDatabaseId, GetUserId(), ACL_CREATE) != ACLCHECK_OK)
     return false;
@@ -90,7 +95,8 @@ void inspect_query(ParseState* state, Query* query, JumbleState* jumble_state) {
 }
 
 void record_subscription() {
-  // The cutover of an import copies the tokens.
+  receiving_transaction_id = MyProc->vxid.lxid;
+  // The cutover of an import copies the tokens, but not to this database's subscribers.
   if (std::strcmp(MySubscription->name, kImportSubscription) == 0) return;
   record_source(
       psprintf("%s%s (OID %u)", kSubscriptionSourcePrefix, MySubscription->name, MySubscription->oid));
@@ -113,6 +119,12 @@ void init_missing_tokens() {
   previous_analyze_hook = std::exchange(post_parse_analyze_hook, inspect_query);
   table_copy_hook = check_publisher_tokens;
   tagged_transaction_hook = record_subscription;
+}
+
+void announce_received_rows() {
+  if (MyProc->vxid.lxid == receiving_transaction_id && XLogLogicalInfoActive() &&
+      TransactionIdIsValid(GetTopTransactionIdIfAny()) && has_extension())
+    mark_transaction_as_tagged();
 }
 
 }  // namespace baton::compute

@@ -11,6 +11,7 @@
 #include "compute/spec.h"
 
 #include "compute/sql/arguments.h"
+#include "compute/sql/missing_tokens.h"
 #include "compute/sql/token_table.h"
 
 extern "C" {
@@ -200,6 +201,7 @@ void init_outcomes() {
 void insert_tagged_tokens() {
   for (int index = 0; index < list_length(tags.tokens); ++index)
     insert_committed_token(static_cast<text*>(list_nth(tags.tokens, index)));
+  announce_received_rows();
 }
 
 extern "C" Datum baton_tag_transaction(PG_FUNCTION_ARGS) {

@@ -361,6 +361,17 @@ bool insert_token_source(const char* source_name) {
   return is_new;
 }
 
+void mark_transaction_as_tagged() {
+  constexpr char kMarkerPrefix = '\4';
+  Relation table = open_token_table();
+  // With a shared key, concurrent transactions would wait for each other in the unique index.
+  text* key = make_source_key(kMarkerPrefix, psprintf("%u", GetTopTransactionId()));
+  ItemPointerData row_id = insert_row(table, key, /*is_committed=*/false, DT_NOEND);
+  CommandCounterIncrement();
+  CatalogTupleDelete(table, &row_id);
+  table_close(table, NoLock);
+}
+
 const char* find_incomplete_source() {
   Relation table = open_token_table();
   const char* source_name = find_incomplete_source_row(table).name;

@@ -54,6 +54,10 @@ bool may_have_committed_tokens();
 /// Records a source, whether or not the current transaction commits. Returns false if it is known.
 bool insert_token_source(const char* source_name);
 
+/// Makes pgoutput mark the current transaction as tagged, and leaves no row. Call it after the transaction's
+/// last change.
+void mark_transaction_as_tagged();
+
 /// Returns the name of an incomplete source, or null.
 const char* find_incomplete_source();
 

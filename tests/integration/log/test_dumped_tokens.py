@@ -191,6 +191,44 @@ def test_outcome_is_unknown_once_a_subscription_delivers_tagged_rows(shared_clus
     assert get_outcome_after_payment(3, is_tagged=True) == "aborted"
 
 
+@pytest.mark.parametrize("delivery", ["stream", "copy", "dump"])
+def test_outcome_is_unknown_behind_a_database_that_has_received_tagged_rows(shared_cluster, delivery):
+    name = f"cascade_{delivery}"
+    shared_cluster.create_tenant(name, settings={"wal_level": "logical", "shared_buffers": "32MB"})
+    urls = {role: get_database_url(shared_cluster, role, name, admin=True) for role in ("source", "middle", "target")}
+    for role, url in urls.items():
+        execute_on(shared_cluster.get_url(name, admin=True), f"CREATE DATABASE {role}")
+        execute_on(
+            url, "CREATE EXTENSION IF NOT EXISTS baton; CREATE TABLE scan (id int); CREATE TABLE parcel (id int)"
+        )
+
+    def subscribe(role, publisher, tables):
+        execute_on(urls[publisher], f"CREATE PUBLICATION feed FOR TABLE {tables}")
+        execute_on(urls[publisher], f"SELECT pg_create_logical_replication_slot('{role}', 'pgoutput')")
+        connection_text = urls[publisher].replace("'", "''")
+        execute_on(
+            urls[role],
+            f"CREATE SUBSCRIPTION {role} CONNECTION '{connection_text}' PUBLICATION feed WITH (create_slot = false)",
+        )
+        statement = "SELECT bool_and(srsubstate = 'r') FROM pg_subscription_rel"
+        wait_until(lambda: execute_on(urls[role], statement) == [(True,)], f"the initial copy of {role}")
+
+    subscribe("target", "middle", "parcel")
+    if delivery == "stream":
+        subscribe("middle", "source", "scan, parcel")
+    for table in ("scan", "parcel"):
+        execute_on(urls["source"], f"INSERT INTO {table} SELECT 1 FROM baton.tag_transaction('{table}')")
+    if delivery == "copy":
+        subscribe("middle", "source", "scan, parcel")
+    if delivery == "dump":
+        dump = run_program("pg_dump", "--data-only", "--exclude-extension=baton", urls["source"]).stdout
+        run_program("psql", "-Xq", "-vON_ERROR_STOP=1", urls["middle"], input=dump)
+    wait_until(lambda: execute_on(urls["target"], "TABLE parcel"), "the row in target")
+
+    for role in ("middle", "target"):
+        assert get_outcomes(urls[role], ["parcel"]) == {"parcel": "unknown"}
+
+
 def test_dump_with_tokens_restores_into_stock_postgres(shared_cluster, outcomes, tmp_path):
     with run_plain_postgres("app") as url:
         restore_script(url, shared_cluster.get_url(), directory=tmp_path)
