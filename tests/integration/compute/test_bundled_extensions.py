@@ -7,8 +7,9 @@ from pathlib import Path
 import psycopg
 import pytest
 
-from support.computes import crash_primary
+from support.computes import crash_primary, wait_for_event
 from support.extensions import build_extensions
+from support.libpq_requests import read_result, send_query
 from support.processes import kill_trees
 from support.storage import MINIMAL_CACHE_SETTINGS, check_verified_pages, get_value
 from support.waiting import wait_until
@@ -96,6 +97,31 @@ def test_postgis_indexes_are_verified_and_the_session_survives_a_crash(shared_cl
         # PROJ reads its own database from inside the compute's sandbox.
         for srid in (3857, 900000):
             assert get_value(connection, f"SELECT round(ST_X(ST_Transform(ST_Point(1, 0, 4326), {srid})))") == 111319
+
+
+def test_request_with_volatile_functions_of_the_extensions_is_repeated_after_a_crash(shared_cluster):
+    create_tenant_with_extension(shared_cluster, "repeated", "postgis", "--extension=pg_cron,pgaudit")
+    with shared_cluster.connect("repeated", admin=True) as connection, shared_cluster.connect("repeated") as blocker:
+        for extension in ("postgis_topology", "pg_cron", "pgaudit"):
+            connection.execute(f"CREATE EXTENSION {extension}")
+        connection.execute("SELECT topology.CreateTopology('roads')")
+        blocker.execute("BEGIN; SELECT pg_advisory_xact_lock(1)")
+        send_query(
+            connection,
+            """DO $$ BEGIN
+                   CREATE TABLE stop AS SELECT ST_GeneratePoints(ST_MakeEnvelope(0, 0, 1, 1), 3);
+                   PERFORM topology.TopoGeo_AddPoint('roads', ST_Point(0, 0)), cron.schedule('@yearly', 'SELECT');
+                   PERFORM pg_advisory_xact_lock(1);
+               END $$""",
+        )
+        with shared_cluster.connect("repeated", admin=True) as observer:
+            wait_for_event(observer, connection, "advisory")
+        crash_primary(shared_cluster, "repeated")
+
+        assert read_result(connection).error_message == b""
+        assert read_result(connection) is None
+        assert get_value(connection, "SELECT count(*) FROM stop, roads.node, cron.job") == 1
+        blocker.execute("ROLLBACK")
 
 
 def test_audit_log_names_the_role_and_the_session_survives_a_swap(shared_cluster):
