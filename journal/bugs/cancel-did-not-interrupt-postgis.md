@@ -6,7 +6,8 @@ An independent tester (a model) of sessions.
 
 ## Symptom
 
-A cancel request or `pg_cancel_backend` did not end a long `ST_Buffer`. One session's timeout could instead interrupt the next session's call.
+A cancel request or `pg_cancel_backend` did not end a long `ST_Buffer`. One session's timeout could instead interrupt the next session's call,
+which then returned NULL.
 
 ## Cause
 

@@ -101,11 +101,12 @@ def test_cancel_interrupts_a_call_of_geos(connect, uses_cancel_request):
 
 def test_timeout_of_one_session_does_not_interrupt_the_next(connect):
     first, second = connect(), connect()
-    first.execute("SELECT ST_Buffer(ST_Point(0, 0), 1)")
+    # The planner makes this call before any executor starts.
+    statement = "SELECT round(_ST_DistanceUnCached('LINESTRING(0 0, 1 1)', 'LINESTRING(3 0, 3 1)', 0, true))"
+    first.execute(statement)
     with pytest.raises(psycopg.errors.QueryCanceled):
         first.execute("SET LOCAL statement_timeout = 50; SELECT pg_sleep(60)")
-    # With three arguments, ST_Buffer is a C function, which the planner calls before any executor starts.
-    assert get_value(second, "SELECT ST_NPoints(ST_Buffer('LINESTRING(0 0, 1 1)'::geometry, 1, ''))") == 35
+    assert get_value(second, statement) == 222_605
 
 
 def test_seed_of_one_session_does_not_determine_the_points_of_the_next(connect):
