@@ -39,10 +39,14 @@ Status check_messages(const std::string& output) {
                     fmt::join(messages, "; "));
 }
 
-/// Checks that `directory` has the file NAME + `suffix` for each NAME in the setting `parameter`.
-Status check_listed_files(const proto::TenantRecord& tenant, const std::string& parameter,
-                          const std::filesystem::path& directory, const std::string& suffix) {
+/// Checks that `directory` has the file NAME + `suffix` for each NAME in the setting `parameter` that
+/// `previous` does not list.
+Status check_listed_files(const proto::TenantRecord& tenant, const proto::TenantRecord& previous,
+                          const std::string& parameter, const std::filesystem::path& directory,
+                          const std::string& suffix) {
+  const auto previous_names = catalog::list_setting_elements(previous, parameter);
   for (const std::string& name : catalog::list_setting_elements(tenant, parameter)) {
+    if (std::ranges::count(previous_names, name) > 0) continue;
     const std::filesystem::path path = directory / (name + suffix);
     if (std::error_code error; absl::StrContains(name, '/') || !std::filesystem::exists(path, error)) {
       return make_error(StatusCode::kInvalidArgument,
@@ -56,19 +60,22 @@ Status check_listed_files(const proto::TenantRecord& tenant, const std::string& 
 
 }  // namespace
 
-StatusOr<uint64_t> ParameterValidator::validate_settings(const proto::TenantRecord& tenant) {
+StatusOr<uint64_t> ParameterValidator::validate_settings(const proto::TenantRecord& tenant,
+                                                         const proto::TenantRecord& previous) {
   const catalog::Parameters parameters = catalog::get_effective_parameters(tenant);
   const std::lock_guard lock(mutex_);
-  if (const auto size = shared_memory_sizes_.find(parameters); size != shared_memory_sizes_.end())
-    return size->second;
-  ASSIGN_OR_RETURN(const uint64_t size_bytes, check_parameters(parameters));
+  if (!shared_memory_sizes_.contains(parameters)) {
+    ASSIGN_OR_RETURN(const uint64_t size_bytes, check_parameters(parameters));
+    if (shared_memory_sizes_.size() == kMaxCachedResultCount) shared_memory_sizes_.clear();
+    shared_memory_sizes_[parameters] = size_bytes;
+  }
   BATON_CHECK(runtime_.has_value());
   const std::filesystem::path installation = runtime_->get_directory();
-  RETURN_IF_ERROR(check_listed_files(tenant, catalog::kAllowedExtensionsParameter,
+  RETURN_IF_ERROR(check_listed_files(tenant, previous, catalog::kAllowedExtensionsParameter,
                                      installation / "share/extension", ".control"));
-  RETURN_IF_ERROR(check_listed_files(tenant, "baton.stateless_libraries", installation / "lib", ".so"));
-  if (shared_memory_sizes_.size() == kMaxCachedResultCount) shared_memory_sizes_.clear();
-  return shared_memory_sizes_[parameters] = size_bytes;
+  RETURN_IF_ERROR(
+      check_listed_files(tenant, previous, "baton.stateless_libraries", installation / "lib", ".so"));
+  return shared_memory_sizes_.at(parameters);
 }
 
 StatusOr<uint64_t> ParameterValidator::check_parameters(catalog::Parameters parameters) {

@@ -20,8 +20,10 @@ class ParameterValidator {
   explicit ParameterValidator(std::filesystem::path directory) : directory_(std::move(directory)) {}
 
   /// Returns the size in bytes of the shared memory that the settings need, or InvalidArgument with
-  /// PostgreSQL's explanation.
-  StatusOr<uint64_t> validate_settings(const proto::TenantRecord& tenant);
+  /// PostgreSQL's explanation. An allowed extension or library must be installed unless `previous`, the
+  /// record whose settings `tenant` inherits or changes, lists it too.
+  StatusOr<uint64_t> validate_settings(const proto::TenantRecord& tenant,
+                                       const proto::TenantRecord& previous = {});
 
  private:
   StatusOr<uint64_t> check_parameters(catalog::Parameters parameters);

@@ -177,7 +177,8 @@ Task<Status> plan_creation(Cluster* cluster, const Records* records, Observation
   cluster->planned_tenants[timeline] = observations->plan;
   observations->placement_guard = {cluster,
                                    [timeline](Cluster* owner) { owner->planned_tenants.erase(timeline); }};
-  CO_RETURN_IF_ERROR(co_await validate_settings(cluster, observations->plan));
+  CO_RETURN_IF_ERROR(
+      co_await validate_settings(cluster, observations->plan, observations->source.value_or(TenantRecord())));
   // Only the backup tells a controller with an empty disk that an empty etcd has lost tenants.
   if (cluster->node.catalog->get_header().tenant_revision() != 0) co_return OkStatus();
   co_return add_context((co_await back_up_catalog_now(cluster, {})).status(),

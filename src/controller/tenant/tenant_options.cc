@@ -56,8 +56,9 @@ Status apply_settings(const proto::TenantOptions& options, proto::TenantRecord& 
   return check_range("setting_count", tenant.settings().size(), 0, kMaxSettingCount);
 }
 
-Status check_settings_locally(Cluster& cluster, const proto::TenantRecord& tenant) {
-  ASSIGN_OR_RETURN(const uint64_t shared_memory_bytes, cluster.validator.validate_settings(tenant));
+Status check_settings_locally(Cluster& cluster, const proto::TenantRecord& tenant,
+                              const proto::TenantRecord& previous) {
+  ASSIGN_OR_RETURN(const uint64_t shared_memory_bytes, cluster.validator.validate_settings(tenant, previous));
   if (tenant.memory_limit_bytes() != 0 &&
       shared_memory_bytes + kMinPrivateMemoryBytes > tenant.memory_limit_bytes()) {
     return make_error(
@@ -163,10 +164,10 @@ NodeIds list_agents(const proto::TenantRecord& tenant) {
   return {agent_ids.begin(), agent_ids.end()};
 }
 
-Task<Status> validate_settings(Cluster* cluster, proto::TenantRecord tenant) {
+Task<Status> validate_settings(Cluster* cluster, proto::TenantRecord tenant, proto::TenantRecord previous) {
   if (tenant.settings().empty()) co_return OkStatus();
-  CO_RETURN_IF_ERROR(co_await run_blocking(cluster->node.blocking_executor,
-                                           [&] { return check_settings_locally(*cluster, tenant); }));
+  CO_RETURN_IF_ERROR(co_await run_blocking(
+      cluster->node.blocking_executor, [&] { return check_settings_locally(*cluster, tenant, previous); }));
   proto::CheckSettingsRequest request;
   *request.mutable_settings() = tenant.settings();
   // An agent that gives no verdict falls back to the previous settings if it has to.

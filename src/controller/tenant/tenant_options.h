@@ -18,7 +18,7 @@ NodeIds list_agents(const proto::TenantRecord& tenant);
 
 /// Returns InvalidArgument unless PostgreSQL accepts the settings, they fit the candidate agents, and a
 /// postmaster initializes with them on each live agent of the tenant.
-Task<Status> validate_settings(Cluster* cluster, proto::TenantRecord tenant);
+Task<Status> validate_settings(Cluster* cluster, proto::TenantRecord tenant, proto::TenantRecord previous);
 
 /// Generates both passwords and increases credentials_version.
 void generate_passwords(proto::TenantRecord& tenant);

@@ -139,7 +139,7 @@ Task<Status> plan_update(Cluster* cluster, const Records* records, Observations*
   CO_RETURN_IF_ERROR(check_encoding_unchanged(*records->tenant, preview));
   generate_passwords(preview);
   if (!changes_settings(options)) co_return OkStatus();
-  co_return co_await validate_settings(cluster, preview);
+  co_return co_await validate_settings(cluster, preview, *records->tenant);
 }
 
 Task<Status> wait_for_update(Cluster* cluster, const Records* records) {
