@@ -90,6 +90,7 @@ struct StartupState {
   std::optional<Lsn> partial_record_lsn;
   bool is_in_switch_padding = false;
   std::vector<ForkSize> init_forks;
+  int64_t last_commit_time_us = 0;
 };
 
 }  // namespace baton::wal

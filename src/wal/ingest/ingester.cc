@@ -229,6 +229,7 @@ std::shared_ptr<const StartupState> Ingester::get_primary_state() const {
       .partial_record_lsn = log_end.partial_record_lsn,
       .is_in_switch_padding = log_end.is_in_switch_padding,
       .init_forks = implementation_->state.relation_sizes.list_init_forks(),
+      .last_commit_time_us = implementation_->state.last_commit_time_us,
   });
 }
 

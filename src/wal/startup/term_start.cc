@@ -56,7 +56,10 @@ StatusOr<TermStart> build_term_start(const StartupState& state, int64_t unix_tim
   }
 
   CheckPoint checkpoint = state.cluster.control.checkPointCopy;
-  checkpoint.nextXid.value = abort_reserved_xids(state.cluster, postgres_time_us, encoder);
+  // A restore point is the first transaction record with a later time, so this machine's clock must not
+  // appear there.
+  checkpoint.nextXid.value =
+      abort_reserved_xids(state.cluster, state.last_commit_time_us - kPostgresEpochUnixTimeUs, encoder);
   // A failed start keeps the state of a clean stop. The compute revokes it before its first client.
   if (state.cluster.files.contains(kCleanStopFile)) {
     xl_restore_point point = {.rp_time = postgres_time_us};

@@ -1,0 +1,17 @@
+# A page server's clock made a restore drop commits
+
+**Found by** an independent tester (a model) of the core.
+
+**Symptom.** After one swap beside a page server whose clock was ahead, `tenant restore --at TIME` succeeded with 1 of 101 rows, for every
+time within that offset.
+
+**Cause.** A term begins with abort records for the reserved transaction ids, which the page server stamped with its own clock. A restore
+point ends before the first transaction record with a later time.
+
+**Fix.** Those records have the time of the log's last transaction.
+
+**Remainder.** Such records in existing WAL keep their time. A primary whose own clock is ahead has the same effect, as in PostgreSQL.
+
+**Cost.** None.
+
+**Test.** `test_swap_beside_a_pageserver_whose_clock_is_ahead` in `tests/integration/tenants/test_clock_offsets.py` failed without the fix.
