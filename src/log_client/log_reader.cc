@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <atomic>
 
+#include "consensus/election.h"
 #include "consensus/quorum.h"
 
 namespace baton::log_client {
@@ -92,7 +93,8 @@ Task<StatusOr<std::vector<proto::LogState>>> read_quorum_states(rpc::Client* cli
 }
 
 Task<StatusOr<Lsn>> find_current_commit_lsn(rpc::Client* client, TimelineId timeline,
-                                            proto::Configuration configuration, Duration timeout) {
+                                            proto::Configuration configuration, Duration timeout,
+                                            bool refuses_sealed_log) {
   const TimePoint deadline = Clock::now() + timeout;
   // Every acknowledged commit is on a member of every quorum, so any quorum's greatest flush_lsn bounds it.
   // The bound can fall, because an election may discard an uncommitted tail.
@@ -100,6 +102,8 @@ Task<StatusOr<Lsn>> find_current_commit_lsn(rpc::Client* client, TimelineId time
   while (true) {
     const auto states = co_await read_quorum_states(client, timeline, configuration, deadline - Clock::now());
     Status status = states.status();
+    if (states.ok() && refuses_sealed_log && std::ranges::any_of(*states, consensus::is_sealed))
+      co_return make_error(StatusCode::kUnavailable, "timeline {} has been deleted or replaced", timeline);
     if (states.ok()) {
       uint64_t flush_lsn = 0;
       uint64_t commit_lsn = 0;

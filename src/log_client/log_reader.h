@@ -20,9 +20,11 @@ Task<StatusOr<std::vector<proto::LogState>>> read_quorum_states(rpc::Client* cli
                                                                 Duration timeout);
 
 /// Returns a committed position at or above every commit that was acknowledged before the call. Waits up
-/// to `timeout` for the keepers to learn one.
+/// to `timeout` for the keepers to learn one. With `refuses_sealed_log`, that includes the commits of a
+/// timeline that has replaced this one.
 Task<StatusOr<Lsn>> find_current_commit_lsn(rpc::Client* client, TimelineId timeline,
-                                            proto::Configuration configuration, Duration timeout);
+                                            proto::Configuration configuration, Duration timeout,
+                                            bool refuses_sealed_log = false);
 
 /// Reads one timeline's committed WAL from whichever keeper has it, or from object storage once the
 /// keepers have trimmed it. It belongs to the event loop of `client`. One read runs at a time.

@@ -187,8 +187,8 @@ Task<StatusOr<Destination>> ComputeConnector::try_replica(RelayLoop* loop, catal
     return std::min(deadline - now, std::max(kReplicaAttemptTimeout, now - start_time));
   };
   if (!*min_replay_lsn) {
-    const auto lsn = co_await log_client::find_current_commit_lsn(node_.client.get(), timeline,
-                                                                  tenant->keepers(), get_attempt_timeout());
+    const auto lsn = co_await log_client::find_current_commit_lsn(
+        node_.client.get(), timeline, tenant->keepers(), get_attempt_timeout(), /*refuses_sealed_log=*/true);
     if (!lsn.ok()) co_await sleep_for(kRetryDelay);
     CO_ASSIGN_OR_RETURN(*min_replay_lsn, lsn);
   }

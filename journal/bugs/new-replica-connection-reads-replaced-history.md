@@ -1,0 +1,14 @@
+# A new replica connection read a replaced history
+
+**Found by** an independent tester (a model) of the core.
+
+**Symptom.** After `tenant restore`, a proxy that had lost etcd opened connections to a replica of the former timeline. They showed the discarded rows
+and missed an acknowledged commit, for as long as the keepers retained that log.
+
+**Cause.** The proxy took the end of the sealed log for the tenant's current position. Only the primary's term check noticed the final term.
+
+**Fix.** The proxy refuses a new replica connection if a keeper of its quorum reports the log as sealed.
+
+**Cost.** Such a proxy serves no replica connection of that tenant until it has the new record.
+
+**Test.** `tests/integration/proxy/test_replaced_replicas.py` failed without the fix.
