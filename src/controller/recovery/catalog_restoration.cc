@@ -32,6 +32,12 @@ struct LogReport {
   bool has_term = false;
 };
 
+void mark_reinstated(TenantRecord& record) {
+  record.set_reinstated_timeline(record.timeline());
+  if (record.has_abandoned_record()) mark_reinstated(*record.mutable_abandoned_record());
+  if (record.has_pending_successor()) mark_reinstated(*record.mutable_pending_successor());
+}
+
 class Restoration {
  public:
   explicit Restoration(Cluster& cluster) : cluster_(cluster), client_(*cluster.node.client) {}
@@ -65,6 +71,7 @@ class Restoration {
     if (lacks_backup_ && cluster_.node.object_store) logs_.clear();
     for (const auto& [timeline, log] : logs_)
       CO_RETURN_IF_ERROR(co_await adopt_log(TimelineId(timeline), log));
+    mark_records_reinstated();
     CO_RETURN_IF_ERROR(co_await remove_older_records(&range));
     CO_RETURN_IF_ERROR(co_await write_records());
     co_return result_;
@@ -87,6 +94,7 @@ class Restoration {
     CO_RETURN_IF_ERROR(co_await select_missing_records(current));
     for (const auto& [timeline, log] : logs_)
       CO_RETURN_IF_ERROR(co_await adopt_log(TimelineId(timeline), log));
+    mark_records_reinstated();
     for (TenantRecord& tenant : *copy_.mutable_tenants())
       CO_RETURN_IF_ERROR(co_await create_tenant_key(tenant, identity));
     for (const proto::Deletion& deletion : copy_.deletions()) {
@@ -155,6 +163,11 @@ class Restoration {
     }
     for (const uint64_t timeline : known_timelines) logs_.erase(timeline);
     co_return OkStatus();
+  }
+
+  void mark_records_reinstated() {
+    std::ranges::for_each(*copy_.mutable_tenants(), mark_reinstated);
+    for (proto::Deletion& deletion : *copy_.mutable_deletions()) mark_reinstated(*deletion.mutable_tenant());
   }
 
   /// Earlier records take precedence.

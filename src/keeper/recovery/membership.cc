@@ -54,8 +54,11 @@ Log* Membership::apply_catalog_record(const proto::TenantRecord& tenant) {
   const bool is_founding_member = store_.find_log(timeline) == nullptr && configuration.generation() == 1 &&
                                   validate_configuration(configuration).ok() &&
                                   consensus::is_listed(configuration, options_.keeper_id);
-  if (is_founding_member && verifier_.has_all_logs() && start_lsn != Lsn())
-    return &create_log(timeline, configuration, start_lsn, Verification::kWitness);
+  if (is_founding_member && verifier_.has_all_logs() && start_lsn != Lsn()) {
+    const bool may_have_lost_log = tenant.reinstated_timeline() == tenant.timeline();
+    return &create_log(timeline, configuration, start_lsn,
+                       may_have_lost_log ? Verification::kNone : Verification::kWitness);
+  }
   return apply_configuration(timeline, configuration, start_lsn);
 }
 

@@ -11,6 +11,7 @@ from support.control_plane import list_stored_timelines, make_s3_client
 from support.load import WriteLoad
 from support.monitoring import get_http_addresses, list_metric_values, wait_for_event
 from support.processes import freeze_tree, kill_trees, resume_processes
+from support.rpc import call_node
 from support.waiting import wait_until
 
 BACKUP = {"Bucket": "baton", "Key": "catalog.backup"}
@@ -191,6 +192,46 @@ def test_keeper_that_lost_its_disk_along_with_etcd_does_not_count_as_new(cluster
     load.check_durability()
 
 
+def test_empty_keeper_does_not_count_as_new_for_a_tenant_that_the_restoration_adds_later(new_cluster):
+    def list_log_statuses():
+        request = f"timeline: 0x{timeline}"
+        states = [call_node(cluster, node_id, "GetLogStateRequest", request, "LogState") for node_id in started_keepers]
+        return re.findall("(?m)^status: (ACTIVE|RECOVERING)", "".join(states))
+
+    cluster, started_keepers = new_cluster, ["keeper-1", "keeper-3"]
+    cluster.start(node_options={"keeper.upload_age": "1h", "pageserver.seal_interval": "1h"})
+    cluster.kill_node("keeper-3")
+    cluster.create_tenant("depot")
+    timeline = cluster.get_tenant("depot")["timeline"]
+    call_node(cluster, "controller-1", "BackUpCatalogRequest", "", "Empty")
+    cluster.query("CREATE TABLE item AS SELECT 7 AS id", name="depot")
+    kill_trees([node["pid"] for node in cluster.get_status()["nodes"] if node["pid"]])
+    erased_ids = [
+        node_id for node_id in cluster.list_local_node_ids() if node_id not in ("keeper-2", "keeper-3", "blob-1")
+    ]
+    for node_id in erased_ids:
+        shutil.rmtree(cluster.directory / "data" / node_id)
+    for directory in (cluster.directory, cluster.directory / "data/blob-1"):
+        (directory / "catalog.cache").unlink(missing_ok=True)
+    start_nodes(cluster, ["keeper-3", *erased_ids])
+    restoration = ["catalog", "restore", "--skip-unreachable"]
+    wait_until(lambda: cluster.run(*restoration, check=False).returncode == 0, "the restoration")
+    assert list_tenant_names(cluster) == ["main"]
+    wait_until(lambda: cluster.get_node("keeper-1")["waits"], "keeper-1 to check its disk against that catalog")
+
+    cluster.start_node("blob-1")
+    wait_until(lambda: len(list_log_statuses()) == 2, "the log of depot on both keepers")
+    with pytest.raises(psycopg.OperationalError, match="no quorum"):
+        cluster.connect("depot")
+    assert list_log_statuses() == ["RECOVERING"] * 2
+    cluster.start_node("keeper-2")
+    # Two logs are stale, as after the loss of two disks.
+    recovery = ["tenant", "recover", "depot", "--accept-data-loss"]
+    wait_until(lambda: cluster.get_node("keeper-2")["state"] != "down", "the start of keeper-2")
+    wait_until(lambda: cluster.run(*recovery, check=False).returncode == 0, "the recovery")
+    assert cluster.query("TABLE item", name="depot") == [(7,)]
+
+
 @pytest.mark.parametrize("lost_keeper_count, shard_count", [(2, 1), (2, 2), (3, 1)])
 def test_tenant_without_a_keeper_majority_waits_for_an_explicit_recovery(cluster, lost_keeper_count, shard_count):
     cluster.create_tenant("depot", "--shards", shard_count, "--replicas", "1")
@@ -240,10 +281,13 @@ def test_tenant_without_a_keeper_majority_waits_for_an_explicit_recovery(cluster
 
 def test_recovery_keeps_commits_that_the_last_keeper_does_not_know_as_committed(cluster):
     pids = [cluster.get_tenant()["primary"]["pid"], *(node["pid"] for node in cluster.list_nodes("keeper")[:2])]
+    # Otherwise a slow run would give the others time to exclude keeper-1, and they would then need no recovery.
+    cluster.run("blob", "fault", "--outage")
     cluster.stop_node("keeper-1")
     with WriteLoad(cluster.get_url(), pause=0) as load:
         load.wait_for_progress(row_count=500)
         kill_trees(pids)
+    cluster.run("blob", "fault", "--clear")
     for keeper_id in ("keeper-1", "keeper-2"):
         shutil.rmtree(cluster.directory / "data" / keeper_id)
         cluster.start_node(keeper_id)
