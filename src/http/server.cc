@@ -1,6 +1,7 @@
 #include "http/server.h"
 
 #include <absl/strings/ascii.h>
+#include <absl/time/clock.h>
 #include <sys/socket.h>
 
 #include <array>
@@ -166,6 +167,7 @@ class Connection : public Exchange {
   [[nodiscard]] std::string render_header(const Response& response, uint64_t content_length) const {
     Fields headers = response.headers;
     if (response.status != 204) headers.emplace("content-length", std::to_string(content_length));
+    headers.emplace("date", absl::FormatTime("%a, %d %b %Y %H:%M:%S GMT", absl::Now(), absl::UTCTimeZone()));
     if (!should_keep_alive_) headers["connection"] = "close";
     const std::string reason(beast::obsolete_reason(beast::int_to_status(response.status)));
     std::string text = fmt::format("HTTP/1.1 {} {}\r\n", response.status, reason);

@@ -5,13 +5,13 @@
 #include <pugixml.hpp>
 
 #include "http/url.h"
+#include "object_store/store_clock.h"
 
 namespace baton::object_store {
 namespace {
 
 /// After this long, requests go to the configured endpoint again, because a redirect can be temporary.
 constexpr Duration kRedirectLifetime = 1min;
-constexpr const char* kHttpDateFormat = "%a, %d %b %Y %H:%M:%S GMT";
 
 std::string get_scheme(const std::string& url) { return url.substr(0, url.find('/') + 2); }
 

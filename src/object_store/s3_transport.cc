@@ -5,6 +5,7 @@
 
 #include "common/checksum.h"
 #include "common/crypto.h"
+#include "object_store/store_clock.h"
 
 namespace baton::object_store {
 namespace {
@@ -81,6 +82,7 @@ StatusOr<http::Response> S3Transport::send(const S3Request& request) {
     StatusOr<http::Response> response = send_once(signed_request, request.body, request.max_send_rate_bytes);
     limiter_.release_slot(response.ok() && response->status == 503 &&
                           get_error_code(*response) == "SlowDown");
+    if (response.ok()) record_store_time(http::get_field(response->headers, "date"));
     if (response.ok() && !is_transient(*response) && !signer_.adapt_to_response(*response)) return response;
     if (Clock::now() >= deadline || (!response.ok() && !request.is_resent_after_outage)) {
       return response.ok() ? make_response_error(request, *response)

@@ -1,6 +1,7 @@
 #include <spdlog/spdlog.h>
 
 #include "log_client/log_reader.h"
+#include "object_store/store_clock.h"
 #include "pageserver/low_priority.h"
 #include "pageserver/remote/family.h"
 #include "pageserver/remote/history.h"
@@ -243,8 +244,8 @@ class SyncTask {
       }
       uploaded_runs.Add(run.encode());
     }
-    proto::Manifest manifest =
-        owner_.propose_runs(uploaded_runs, get_unix_time_us(), get_retention_us(*timeline_->tenant));
+    proto::Manifest manifest = owner_.propose_runs(uploaded_runs, object_store::get_latest_unix_time_us(),
+                                                   get_retention_us(*timeline_->tenant));
     *manifest.mutable_read_position() = timeline_->read_position;
     co_return co_await commit(std::move(manifest));
   }
@@ -274,7 +275,7 @@ class SyncTask {
   }
 
   Task<Status> expire_old_history() {
-    const int64_t now_us = get_unix_time_us();
+    const int64_t now_us = object_store::get_earliest_unix_time_us();
     if (!owner_.is_expiry_due(now_us, get_retention_us(*timeline_->tenant), Lsn(UINT64_MAX)))
       co_return OkStatus();
     const catalog::TenantPtr tenant = co_await read_current_tenant();
