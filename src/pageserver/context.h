@@ -7,6 +7,7 @@
 
 #include "catalog/catalog_cache.h"
 #include "pageserver/fair_pool.h"
+#include "pageserver/full_disk_detector.h"
 #include "pageserver/options.h"
 #include "pageserver/remote/family.h"
 #include "pageserver/store/view_reader.h"
@@ -57,6 +58,7 @@ struct Context {
   /// Set when a manifest was found rolled back, so that the registry attaches the idle shards too.
   std::atomic<bool> should_check_manifests = false;
   SwapList swaps;
+  FullDiskDetector full_disk;
   prometheus::Counter& rollback_counter = metrics::get_counter(
       "baton_pageserver_manifest_rollbacks_total", "Manifests found older than this node had seen them");
   std::atomic<size_t> attached_timeline_count = 0;

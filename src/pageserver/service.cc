@@ -67,7 +67,10 @@ class PageServer final : public node::Service {
   }
 
   [[nodiscard]] bool is_recovering() const override { return registry_->is_recovering(); }
-  [[nodiscard]] Status check_health() const override { return disk_monitor_->check_health(); }
+  [[nodiscard]] Status check_health() const override {
+    RETURN_IF_ERROR(disk_monitor_->check_health());
+    return context_->full_disk.check_health();
+  }
   void collect_metrics(metrics::Snapshot& snapshot) const override { registry_->collect_metrics(snapshot); }
   void collect_waits(std::vector<Wait>& waits) const override {
     if (catalog_proof_) catalog_proof_->collect_waits(waits);
@@ -88,6 +91,9 @@ class PageServer final : public node::Service {
     while (true) {
       co_await sleep_for(kSweepInterval);
       context_->cache.sweep();
+      std::error_code error;
+      const uint64_t available_bytes = std::filesystem::space(node_->data_directory, error).available;
+      if (!error) context_->full_disk.record_available_bytes(available_bytes, Clock::now());
     }
   }
 

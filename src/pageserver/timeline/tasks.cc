@@ -75,6 +75,8 @@ Task<StatusOr<RunPtr>> write_memtable(TimelinePtr timeline, MemtablePtr memtable
     const TimePoint start_time = Clock::now();
     auto run = seal_memtable(job, *memtable);
     duration.Observe(to_seconds(Clock::now() - start_time));
+    if (absl::IsResourceExhausted(run.status()))
+      context.full_disk.record_failure(memtable->get_size_bytes(), Clock::now());
     return run;
   });
 }

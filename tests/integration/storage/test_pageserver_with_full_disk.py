@@ -1,0 +1,27 @@
+"""A page server that cannot write layers gives up its shards."""
+
+from support.disks import fill_disk, mount_small_disks
+from support.page_store import create_items, get_digest, repeat_in_background
+from support.waiting import wait_until
+
+
+def test_follower_takes_over_from_an_owner_with_a_full_disk(new_cluster, tmp_path):
+    cluster = new_cluster
+    cluster.start(node_options={"controller.balance": "false", "controller.failover_timeout": "3s"})
+    owner_id, follower_id = cluster.get_tenant()["pageservers"]
+    cluster.stop_node("controller-1")
+    with mount_small_disks(cluster, {owner_id: 64}, tmp_path) as mount_points:
+        cluster.start_node("controller-1")
+        filler_path = fill_disk(mount_points[owner_id])
+        # The filler also takes the space that the page server's evictions free.
+        with repeat_in_background(lambda: fill_disk(mount_points[owner_id])):
+            create_items(cluster, "main", 20_000)
+            expected = get_digest(cluster, "main")
+
+            cluster.run("tenant", "flush", "main", timeout=90)
+
+            assert cluster.get_tenant()["pageservers"][0] == follower_id
+            assert "its disk is full" in cluster.get_node(owner_id)["error"]
+        filler_path.unlink()
+        wait_until(lambda: not cluster.get_node(owner_id).get("error"), f"{owner_id} to recover")
+        assert get_digest(cluster, "main") == expected
