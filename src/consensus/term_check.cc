@@ -198,6 +198,13 @@ TimePoint TermCheck::get_next_ping_time(const Primary& primary) const {
   return std::max(round_time_ + round_interval_, std::min(primary.fallback_time_, renewal_time));
 }
 
+bool TermCheck::Primary::has_uncommitted_wal() const {
+  return awaits_commit() || std::ranges::any_of(affirmations_, [&](const auto& entry) {
+           return entry.second.flush_lsn > commit_lsn_.value &&
+                  is_voter(view_->get_configuration(), entry.first);
+         });
+}
+
 /// Starts the next renewal interval if it is due. Returns whether every voter should report in it.
 bool TermCheck::Primary::renew_reports(TimePoint now) {
   if (now < renewal_time_ + kReportRenewalInterval) return false;

@@ -45,6 +45,8 @@ class TermCheck {
     [[nodiscard]] bool is_committed(Lsn lsn) const { return lsn <= commit_lsn_; }
     /// Never decreases. A request that is sent from now on has no WAL record below this position.
     [[nodiscard]] Lsn get_commit_lsn() const { return commit_lsn_; }
+    /// Whether a reply depends on WAL beyond get_commit_lsn, or a voter has reported such WAL.
+    [[nodiscard]] bool has_uncommitted_wal() const;
     [[nodiscard]] const QuorumView& get_view() const { return *view_; }
     /// Once true, no further ticket is confirmed.
     [[nodiscard]] bool is_fenced() const { return is_fenced_; }

@@ -121,8 +121,10 @@ void ClientConnection::handle_tick(Duration elapsed) {
 void ClientConnection::limit_stall_time(Duration elapsed) {
   if (!session_.has_outstanding_request() || session_.is_discarding_request()) return;
   if (!wait_start_time_) wait_start_time_ = Clock::now();
-  const Duration outage_time =
-      link_ != nullptr ? std::max(link_->get_outage_time(), link_->get_unresponsive_time()) : Duration();
+  const Duration outage_time = link_ != nullptr
+                                   ? std::max({link_->get_outage_time(), link_->get_unresponsive_time(),
+                                               link_->get_commit_stall_time()})
+                                   : Duration();
   if (!session_.is_opening() && session_.get_phase() == ClientSession::Phase::kAttached && link_ != nullptr &&
       outage_time < kMinOutageTime) {
     healthy_time_ += elapsed;
@@ -136,7 +138,11 @@ void ClientConnection::limit_stall_time(Duration elapsed) {
   stall_time_ = std::max(stall_time_ + elapsed, std::min(outage_time, wait_time));
   if (wait_time - stall_time_ < kMinExemptTime) stall_time_ = wait_time;
   if (stall_time_ < identity_.wait_limit + kStallMargin || is_within_wait_limit()) return;
-  if (link_ != nullptr && link_->get_outage_time() >= kMinOutageTime) stall_cause_ = link_->describe_outage();
+  if (link_ != nullptr && link_->get_outage_time() >= kMinOutageTime) {
+    stall_cause_ = link_->describe_outage();
+  } else if (link_ != nullptr && link_->get_commit_stall_time() > Duration::zero()) {
+    stall_cause_ = "its keepers answer, but no quorum of them commits its WAL";
+  }
   const std::string cause = describe_missing_compute(
       identity_.route, identity_.wait_limit,
       stall_cause_.empty() ? "its compute or its keepers did not answer in time" : stall_cause_);

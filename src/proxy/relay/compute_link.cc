@@ -281,9 +281,13 @@ void ComputeLink::handle_tick(Duration elapsed) {
     unresponsive_time_ = is_unresponsive ? unresponsive_time_ + elapsed : Duration::zero();
   }
   if (primary_ == nullptr || connections_.empty()) {
-    outage_time_ = {};
+    outage_time_ = commit_stall_time_ = {};
     return;
   }
+  const bool has_advanced =
+      std::exchange(last_commit_lsn_, primary_->get_commit_lsn()) != primary_->get_commit_lsn();
+  commit_stall_time_ =
+      !has_advanced && primary_->has_uncommitted_wal() ? commit_stall_time_ + elapsed : Duration::zero();
   if (primary_->is_fenced()) fenced_time_ += elapsed;
   if (fenced_time_ >= kLateHandoverTimeout) close(absl::AbortedError("the primary was replaced"));
   // A commit can wait for a quorum long after its own term check passed, so outages need their own probes.
@@ -291,6 +295,12 @@ void ComputeLink::handle_tick(Duration elapsed) {
   if (!primary_->is_confirmed(probe_ticket_)) return;
   probe_ticket_ = term_check_.request_ticket(*primary_);
   if (!is_writer_silent(*primary_)) outage_time_ = {};
+}
+
+Duration ComputeLink::get_commit_stall_time() const {
+  // The slow flushes of a working quorum must not add up to the wait limit of a long statement.
+  constexpr Duration kMinStallTime = 2s;
+  return commit_stall_time_ >= kMinStallTime ? commit_stall_time_ : Duration::zero();
 }
 
 std::string ComputeLink::describe_outage() const {

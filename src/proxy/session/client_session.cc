@@ -89,6 +89,7 @@ void ClientSession::handle_cancel_request() {
   if (!is_reply_expected()) return;
   // The compute may be lost before it acts, so each later attachment repeats the cancellation.
   is_cancel_pending_ = true;
+  cancel_offset_ = requests_.get_scanned_offset();
   is_cancel_sent_ = false;
   send_requests();
 }

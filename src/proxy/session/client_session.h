@@ -290,6 +290,8 @@ class ClientSession {
   } interruption_counts_;
   bool is_established_ = false;
   bool is_cancel_pending_ = false;
+  /// While a cancel is pending: the end of the input that preceded it.
+  uint64_t cancel_offset_ = 0;
   bool is_cancel_sent_ = false;
   /// The open transaction was rolled back, and the client has not yet been told.
   bool has_unreported_rollback_ = false;

@@ -646,6 +646,24 @@ TEST_F(RecoveryTest, CancellationIsRepeatedForTheSameRequest) {
   EXPECT_THAT(cancelled_indexes_, ElementsAre(1));
 }
 
+TEST_F(RecoveryTest, CancellationPassesToTheNextRequestUntilOneFails) {
+  send_request("Q:begin Q:sleep Q:commit");
+  session_.handle_cancel_request();
+  crash_compute();
+  move_session();
+  deliver_reply("C:BEGIN Z:T");
+  deliver_reply("E:57014 Z:E");
+  EXPECT_THAT(cancelled_indexes_, ElementsAre(0, 1));
+}
+
+TEST_F(RecoveryTest, CancellationDoesNotPassToALaterRequest) {
+  send_request("Q:begin");
+  session_.handle_cancel_request();
+  send_request("Q:sleep");
+  deliver_reply("C:BEGIN Z:T");
+  EXPECT_THAT(cancelled_indexes_, ElementsAre(0));
+}
+
 TEST_F(RecoveryTest, ReplicaSessionRepeatsReadWhoseFlushedResultWasHeld) {
   crash_compute();
   session_.attach(7, nullptr, nullptr);

@@ -64,6 +64,18 @@ def test_cancel_of_delayed_request_hits_the_statement_behind_begin(shared_cluste
     assert list_sqlstates(reply) == ["57014"] and reply[-1] == ("Z", b"E")
 
 
+def test_cancel_of_delayed_pipeline_hits_the_request_behind_begin(shared_cluster, observer, client):
+    statements = ["BEGIN", "INSERT INTO item SELECT 1 FROM pg_sleep(600)", "COMMIT"]
+    with freeze_gateway(shared_cluster):
+        client.socket.sendall(b"".join(encode_statement(statement) + SYNC for statement in statements))
+        # A cancel request can overtake the statements on their way to the proxy.
+        for _ in range(5):
+            time.sleep(0.1)
+            client.pgconn.get_cancel().cancel()
+    assert [list_sqlstates(client.execute(b"")) for _ in statements] == [[], ["57014"], []]
+    assert get_value(observer, "SELECT count(*) FROM item") == 0
+
+
 @pytest.mark.parametrize("source", ["protocol", "function"])
 def test_cancel_of_idle_pipeline_spares_later_statements(observer, client, source):
     pid = client.pgconn.backend_pid

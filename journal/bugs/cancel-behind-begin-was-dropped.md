@@ -1,0 +1,25 @@
+# A cancel request was dropped behind a pipeline's BEGIN
+
+## Found by
+
+An independent tester (a model) of sessions.
+
+## Symptom
+
+A pipeline of `BEGIN`, a long `INSERT` and `COMMIT` that was canceled during a swap ran to its end and committed.
+
+## Cause
+
+The proxy addressed the cancel to the oldest unanswered request. That was the `BEGIN`, which a compute spares, and its reply ended the cancel.
+
+## Fix
+
+When a request finishes without an error, the cancel passes to the next one, provided that the client had sent that request before the cancel.
+
+## Cost
+
+A statement that catches its cancel in PL/pgSQL lets it pass to the next pipelined request too.
+
+## Test
+
+`test_cancel_of_delayed_pipeline_hits_the_request_behind_begin` in `tests/integration/proxy/test_cancel_requests.py`, which failed without the fix.

@@ -1,0 +1,57 @@
+"""Requests fail at the wait limit if a majority of keepers answers pings, but commits nothing."""
+
+import contextlib
+
+import psycopg
+
+from support.disks import preload_slow_disk_library, set_write_delay
+from support.libpq_requests import read_error, send_query
+from support.namespaces import add_partition, needs_namespaces, run_in_namespaces
+from support.rpc import call_node
+from support.waiting import wait_until
+
+# Only the proxy can then end the requests.
+NODE_OPTIONS = {"agent.hang_timeout": "600s"}
+# The proxy holds the reply of the first. The second waits for its flush in the backend.
+WRITES = ["INSERT INTO item VALUES (1)", "CHECKPOINT"]
+
+
+@contextlib.contextmanager
+def check_writes_fail(url):
+    """The body stalls the log."""
+    with contextlib.ExitStack() as stack:
+        sessions = [stack.enter_context(contextlib.closing(psycopg.connect(url, autocommit=True))) for _ in WRITES]
+        sessions[0].execute("CREATE TABLE item (id int)")
+        yield
+        for session, statement in zip(sessions, WRITES):
+            send_query(session, statement)
+        for session in sessions:
+            sqlstate, message = read_error(session, timeout=30)
+            assert sqlstate == "08007" and "quorum" in message
+
+
+@needs_namespaces
+def test_writes_fail_while_one_live_keeper_excludes_the_other():
+    with run_in_namespaces(NODE_OPTIONS) as cluster:
+        cluster.create_tenant("depot")
+        with check_writes_fail(cluster.get_url("depot", admin=True)):
+            add_partition(cluster, "keepers", ["keeper-2"], ["keeper-1", "keeper-3"])
+            request = f"timeline: 0x{cluster.get_tenant('depot')['timeline']}"
+            wait_until(
+                lambda: 'excluded_keeper_ids: "keeper-2"'
+                in call_node(cluster, "keeper-1", "GetLogStateRequest", request, "LogState"),
+                "the exclusion of keeper-2",
+            )
+            cluster.kill_nodes(["keeper-3"])
+
+
+def test_writes_fail_behind_a_hung_disk_of_one_live_keeper(new_cluster, monkeypatch, tmp_path):
+    cluster = new_cluster
+    preload_slow_disk_library(monkeypatch, tmp_path)
+    cluster.start(node_options=NODE_OPTIONS)
+    try:
+        with check_writes_fail(cluster.get_url(admin=True)):
+            cluster.kill_node("keeper-3")
+            set_write_delay(cluster, "keeper-2", 600_000)
+    finally:
+        set_write_delay(cluster, "keeper-2", 0)
