@@ -67,9 +67,9 @@ def share_cluster(node_options=None):
 
 
 @pytest.fixture(scope="module")
-def shared_cluster():
-    """A running default cluster for the tests of a module, which leave its nodes alone."""
-    yield from share_cluster()
+def shared_cluster(request):
+    """A running cluster with the module's SHARED_NODE_OPTIONS, if any. Its tests leave its nodes alone."""
+    yield from share_cluster(getattr(request.module, "SHARED_NODE_OPTIONS", None))
 
 
 @pytest.fixture(scope="module")

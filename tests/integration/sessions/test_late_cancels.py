@@ -10,6 +10,8 @@ from support.protocol_client import SYNC, ProtocolClient, encode_query, encode_s
 from support.storage import get_value
 from support.waiting import wait_until
 
+# After a stall that exceeds these timeouts, an agent that resumes would replace the primary.
+SHARED_NODE_OPTIONS = {"keeper.silence_timeout": "60s", "agent.hang_timeout": "60s"}
 TIMEOUT_SECONDS = 1
 CREATE_TABLE = "BEGIN; CREATE TABLE payment_{0} ()"
 PREPARE_TABLE = f"{CREATE_TABLE}; PREPARE TRANSACTION 'payment_{{0}}'"
