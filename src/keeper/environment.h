@@ -123,8 +123,8 @@ class Environment {
   /// The connection may have broken since it delivered its last marker.
   virtual EtcdSession get_etcd_session() = 0;
   virtual std::shared_ptr<object_store::ObjectStore> get_object_store() = 0;
-  /// Fails unless the other nodes use this keeper's bucket. Blocks, on any thread but the keeper's.
-  virtual Status check_bucket() { return OkStatus(); }
+  /// Fails unless the page servers use this keeper's bucket. Blocks, on any thread but the keeper's.
+  virtual Status check_bucket(TimelineId /*timeline*/) { return OkStatus(); }
   /// Whether the log may be older than the timeline's other stores; see cold/README.md.
   virtual bool is_log_cold(TimelineId /*timeline*/) { return false; }
 

@@ -14,6 +14,7 @@ namespace {
 constexpr Duration kConnectTimeout = 1s;
 /// The uploads of all logs share a failed check of the bucket for this long.
 constexpr Duration kBucketRetryDelay = 400ms;
+constexpr Duration kMaxBucketRetryDelay = 10s;
 
 template <class Reply, class Request>
 Task<> call_peer(rpc::Client* client, std::string address, Request request, Duration timeout,
@@ -50,6 +51,7 @@ NodeEnvironment::NodeEnvironment(node::Node& node, std::function<bool(TimelineId
   thread_pools_.emplace(WorkKind::kControlPlane, 1);
   asio::post(thread_pools_.at(WorkKind::kJournalWrite),
              [] { pthread_setname_np(pthread_self(), "keeper-journal"); });
+  spawn(node.executor, check_bucket_in_advance());
 }
 
 ConnectionId NodeEnvironment::register_connection(const rpc::ConnectionPtr& connection,
@@ -67,7 +69,40 @@ ConnectionId NodeEnvironment::register_connection(const rpc::ConnectionPtr& conn
 
 uint64_t NodeEnvironment::generate_random_id() { return baton::generate_random_id(); }
 
-Status NodeEnvironment::check_bucket() {
+Status NodeEnvironment::check_bucket(TimelineId timeline) {
+  RETURN_IF_ERROR(check_bucket_has_shards(timeline));
+  return check_bucket_is_shared();
+}
+
+Status NodeEnvironment::check_bucket_has_shards(TimelineId timeline) {
+  if (has_found_shards_) return OkStatus();
+  // The shards of any timeline identify the bucket, and a log need not have shards of its own.
+  std::vector<TimelineId> timelines = {timeline};
+  if (const auto tenants = node_.catalog->list_tenants(); !tenants.empty())
+    timelines.emplace_back(tenants[generate_random_id() % tenants.size()]->timeline());
+  for (const TimelineId candidate : timelines) {
+    ASSIGN_OR_RETURN(const auto objects,
+                     node_.object_store->list(fmt::format("{}/shard-", candidate), {}, 1));
+    if (objects.empty()) continue;
+    has_found_shards_ = true;
+    return OkStatus();
+  }
+  return make_error(StatusCode::kFailedPrecondition,
+                    "the bucket has no shard of timeline {}: this keeper's object_store settings must name "
+                    "the page servers' bucket",
+                    timeline);
+}
+
+/// A keeper may first have to upload when the page servers are down.
+Task<> NodeEnvironment::check_bucket_in_advance() {
+  const Executor executor = thread_pools_.at(WorkKind::kUpload).get_executor();
+  for (Duration delay = kBucketRetryDelay;; delay = std::min(2 * delay, kMaxBucketRetryDelay)) {
+    co_await sleep_for(delay);
+    if ((co_await run_blocking(executor, [this] { return check_bucket_is_shared(); })).ok()) co_return;
+  }
+}
+
+Status NodeEnvironment::check_bucket_is_shared() {
   const std::lock_guard lock(bucket_mutex_);
   if (bucket_status_.ok() || Clock::now() < bucket_retry_time_) return bucket_status_;
   bucket_status_ = asio::co_spawn(node_.executor, node::check_shared_bucket(&node_), asio::use_future).get();

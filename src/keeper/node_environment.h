@@ -2,6 +2,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <atomic>
 #include <map>
 #include <mutex>
 
@@ -30,7 +31,7 @@ class NodeEnvironment : public Environment {
   ControlPlane& get_control_plane() override { return control_plane_; }
   EtcdSession get_etcd_session() override { return marker_watch_.get_session(); }
   std::shared_ptr<object_store::ObjectStore> get_object_store() override { return node_.object_store; }
-  Status check_bucket() override;
+  Status check_bucket(TimelineId timeline) override;
   bool is_log_cold(TimelineId timeline) override { return is_log_cold_(timeline); }
   void defer(std::function<void()> action) override;
   void start_work(WorkKind kind, std::function<void()> work, std::function<void()> finish) override;
@@ -44,6 +45,10 @@ class NodeEnvironment : public Environment {
   void exit_as_superseded(const Status& evidence) override;
 
  private:
+  Status check_bucket_has_shards(TimelineId timeline);
+  Status check_bucket_is_shared();
+  Task<> check_bucket_in_advance();
+
   node::Node& node_;
   std::function<bool(TimelineId)> is_log_cold_;
   FileStorage storage_;
@@ -54,6 +59,7 @@ class NodeEnvironment : public Environment {
   absl::flat_hash_map<const rpc::Connection*, ConnectionId> connection_ids_;
   absl::flat_hash_map<ConnectionId, rpc::ConnectionPtr> connections_;
   ConnectionId last_connection_id_ = 0;
+  std::atomic<bool> has_found_shards_ = false;
   std::mutex bucket_mutex_;
   Status bucket_status_ = absl::UnknownError("the bucket has not been checked");
   TimePoint bucket_retry_time_;

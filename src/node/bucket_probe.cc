@@ -1,5 +1,7 @@
 #include "node/bucket_probe.h"
 
+#include <set>
+
 #include "common/crypto.h"
 #include "node/object_storage.h"
 #include "protocol/object_access.pb.h"
@@ -9,12 +11,32 @@ namespace {
 
 constexpr Duration kRequestTimeout = 5s;
 
+struct Votes {
+  size_t running_count = 0;
+  size_t matching_count = 0;
+  size_t differing_count = 0;
+
+  /// Whether at least one answer matches, and at least half will.
+  [[nodiscard]] bool is_confirmed() const {
+    return matching_count >= std::max<size_t>(differing_count + running_count, 1);
+  }
+};
+
 struct Survey {
   AsyncCondition changed;
   std::string expected_content;
-  size_t running_count = 0;
-  size_t matching_count = 0;
-  std::vector<std::string> differing_ids;
+  Votes of_all_nodes;
+  /// The keepers can all have the same wrong settings.
+  Votes of_pageservers;
+  std::set<std::string> differing_ids;
+
+  std::vector<Votes*> select_votes(const proto::NodeRecord& peer) {
+    if (peer.role() == "pageserver") return {&of_all_nodes, &of_pageservers};
+    return {&of_all_nodes};
+  }
+  [[nodiscard]] bool is_confirmed() const {
+    return of_all_nodes.is_confirmed() && of_pageservers.is_confirmed();
+  }
 };
 
 std::string make_probe_key(const std::string& node_id) {
@@ -36,12 +58,15 @@ Task<> request_probe(Node* node, catalog::NodePtr peer, std::shared_ptr<Survey> 
   const auto probe =
       co_await node->client->call<proto::BucketProbe>(peer->node().address(), request, kRequestTimeout);
   // Uploads continue during an online upgrade from 0.2.0, whose nodes do not know the request.
-  if (probe.ok() ? probe->content() == survey->expected_content : absl::IsUnimplemented(probe.status())) {
-    ++survey->matching_count;
-  } else if (probe.ok()) {
-    survey->differing_ids.push_back(peer->node().id());
+  const bool is_matching =
+      probe.ok() ? probe->content() == survey->expected_content : absl::IsUnimplemented(probe.status());
+  const bool is_differing = probe.ok() && !is_matching;
+  if (is_differing) survey->differing_ids.insert(peer->node().id());
+  for (Votes* votes : survey->select_votes(*peer)) {
+    --votes->running_count;
+    votes->matching_count += is_matching ? 1 : 0;
+    votes->differing_count += is_differing ? 1 : 0;
   }
-  --survey->running_count;
   survey->changed.notify_all();
 }
 
@@ -63,19 +88,15 @@ Task<Status> check_shared_bucket(Node* node) {
       // The record of a lost node may have the address that this one has now.
       if (peer->node().id() == node->get_id() || peer->node().address() == node->record.node().address())
         continue;
-      ++survey->running_count;
+      for (Votes* votes : survey->select_votes(*peer)) ++votes->running_count;
       spawn(node->executor, request_probe(node, peer, survey));
     }
   }
-  const auto has_majority = [&] {
-    return survey->matching_count >=
-           std::max<size_t>(survey->differing_ids.size() + survey->running_count, 1);
-  };
-  co_await survey->changed.wait_until([&] { return has_majority() || survey->running_count == 0; });
-  if (has_majority()) co_return OkStatus();
+  co_await survey->changed.wait_until(
+      [&] { return survey->is_confirmed() || survey->of_all_nodes.running_count == 0; });
+  if (survey->is_confirmed()) co_return OkStatus();
   if (survey->differing_ids.empty())
-    co_return absl::UnavailableError("no keeper or page server has confirmed that it has this node's bucket");
-  std::ranges::sort(survey->differing_ids);
+    co_return absl::UnavailableError("no page server has confirmed that it has this node's bucket");
   co_return make_error(StatusCode::kFailedPrecondition,
                        "{} cannot see what {} writes: its object_store settings must name their bucket",
                        fmt::join(survey->differing_ids, ", "), node->get_id());

@@ -234,7 +234,7 @@ void Uploader::upload_buffer(Backlog& backlog, LsnRange range, std::string buffe
       [&environment = environment_, timeline = backlog.log->timeline, range, content, rate_bytes,
        end_term]() -> Status {
         // All keepers discard what one of them has uploaded.
-        RETURN_IF_ERROR(environment.check_bucket());
+        RETURN_IF_ERROR(environment.check_bucket(timeline));
         return log_client::WalArchive(environment.get_object_store(), timeline)
             .upload_in_place(range.start_lsn, *content, rate_bytes, end_term);
       },
