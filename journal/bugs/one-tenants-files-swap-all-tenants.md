@@ -15,8 +15,12 @@ its primaries over as after a crash, so they lost their unlogged rows. The state
    last had space, and waits for its removal. The largest directory would be the wrong choice: it may have had its size for days.
 3. If no compute explains the shortage, the agent tries one clean stop of each primary before it hands it over as after a crash.
 
+**Found in the fix** by an independent tester (a model). A primary whose initial files did not fit was ended four times on the same agent, and each round
+suspended the checks for 5 s. It now moves at once: one local restart still failed, because the old files were not yet removed. The download of a saved unlogged table ignored the reserve, so stage 2 emptied that
+table; the statement now fails instead, and a swap to a larger disk keeps the rows.
+
 **Cost.** One `statvfs` for each notifying commit and for each 256 kB of unlogged growth, and a walk of the computes' directories every 30 s; not
 measured. A tenant's statements of stage 1 also fail if another tenant has used the space. The proxy repeats a request that stage 2 has
 ended at most twice, as after any crash.
 
-**Test.** All seven cases of `tests/integration/swaps/test_disk_isolation.py` failed without the fix.
+**Test.** The cases of `tests/integration/swaps/test_disk_isolation.py` failed without their fixes.

@@ -89,8 +89,8 @@ class AgentService : public node::Service {
   Task<> run_shortage_checks();
   Task<> relieve_memory_shortage();
   Task<> run_disk_checks();
-  /// Ends the compute that has `directory`, and waits until its files are removed.
-  Task<> reclaim_disk_space(std::filesystem::path directory);
+  /// Ends the compute that has `directory`, and waits until its files are removed. Returns whether it ran.
+  Task<bool> reclaim_disk_space(std::filesystem::path directory);
   void update_disk_status(Status status);
 
   Options options_;
@@ -566,11 +566,14 @@ Task<> AgentService::relieve_memory_shortage() {
   co_await sleep_for(kHousekeepingInterval);
 }
 
-Task<> AgentService::reclaim_disk_space(std::filesystem::path directory) {
+Task<bool> AgentService::reclaim_disk_space(std::filesystem::path directory) {
   const Status cause = make_error(StatusCode::kResourceExhausted,
                                   "the compute's files have left less than {} MiB of the disk of {}",
                                   options_.min_free_disk_bytes / kMiB, context_->node.get_id());
-  for (const auto& [timeline, supervisor] : supervisors_) supervisor->end_compute(directory, cause);
+  bool has_ended_compute = false;
+  for (const auto& [timeline, supervisor] : supervisors_)
+    has_ended_compute |= supervisor->end_compute(directory, cause);
+  if (!has_ended_compute) co_return false;
   const auto directory_exists = [&] {
     std::error_code error;
     return std::filesystem::exists(directory, error);
@@ -578,6 +581,7 @@ Task<> AgentService::reclaim_disk_space(std::filesystem::path directory) {
   for (const TimePoint deadline = Clock::now() + kDirectoryRemovalTimeout;
        Clock::now() < deadline && co_await run_blocking(context_->node.blocking_executor, directory_exists);)
     co_await sleep_for(kDiskCheckInterval / 5);
+  co_return true;
 }
 
 Task<> AgentService::run_disk_checks() {
@@ -585,8 +589,7 @@ Task<> AgentService::run_disk_checks() {
   for (bool has_failed = false; !context_->is_stopping; co_await sleep_for(kDiskCheckInterval)) {
     if (auto directory = co_await run_blocking(context_->node.blocking_executor,
                                                [&] { return growth_tracker.find_cause_of_shortage(); })) {
-      co_await reclaim_disk_space(*std::move(directory));
-      has_failed = !context_->disk_status.ok();
+      if (co_await reclaim_disk_space(*std::move(directory))) has_failed = !context_->disk_status.ok();
     }
     // The higher threshold for a return keeps a compute from moving back and forth.
     const uint64_t required_bytes = options_.min_free_disk_bytes * (context_->disk_status.ok() ? 1 : 2);

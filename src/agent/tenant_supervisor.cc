@@ -94,12 +94,17 @@ Task<> TenantSupervisor::settle_start(Status cause, TimePoint deadline) {
   co_await changed_.wait_until([this] { return !starting_; }, deadline);
 }
 
-void TenantSupervisor::end_compute(const std::filesystem::path& directory, const Status& cause) {
-  if (running_ && running_->get_compute()->get_directory() == directory) running_->abandon(cause);
-  for (const auto& replica : replicas_) {
-    if (const auto info = replica->get_info(); info && info->data_directory() == directory)
-      replica->end_compute(cause);
+bool TenantSupervisor::end_compute(const std::filesystem::path& directory, const Status& cause) {
+  if (running_ && running_->get_compute()->get_directory() == directory) {
+    running_->abandon(cause);
+    return true;
   }
+  const auto replica = std::ranges::find_if(replicas_, [&](const auto& candidate) {
+    const std::optional<proto::ComputeInfo> info = candidate->get_info();
+    return info && info->data_directory() == directory;
+  });
+  if (replica != replicas_.end()) (*replica)->end_compute(cause);
+  return replica != replicas_.end();
 }
 
 Task<> TenantSupervisor::retire_replicas() {
@@ -325,10 +330,13 @@ void TenantSupervisor::handle_crash(Term term, const Status& cause) {
   const ResourcePool& resources = context_.resources;
   const bool lacks_memory =
       resources.had_memory_shortage() || (resources.is_overcommitted() && crash_times_.size() > 1);
-  if (!lacks_memory && crash_times_.size() <= kMaxLocalRestartCount) return;
+  // The disk stays full until the files are removed, and a new start may need the same ones.
+  const bool lacks_disk = absl::IsResourceExhausted(cause);
+  if (!lacks_memory && !lacks_disk && crash_times_.size() <= kMaxLocalRestartCount) return;
   const std::string reason =
       fmt::format("{}, and {} {}", cause.message(), context_.node.get_id(),
-                  lacks_memory ? "is short of memory" : "has restarted the tenant repeatedly");
+                  lacks_memory ? "is short of memory"
+                               : (lacks_disk ? "is short of disk" : "has restarted the tenant repeatedly"));
   is_moving_after_crash_ = true;
   spawn(context_.node.executor,
         move_after_crash(shared_from_this(),

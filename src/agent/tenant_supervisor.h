@@ -28,8 +28,8 @@ class TenantSupervisor : public std::enable_shared_from_this<TenantSupervisor> {
   void end_primary(const Status& cause) {
     if (running_) running_->abandon(cause);
   }
-  /// Kills the running primary or the replica that has this data directory, if there is one.
-  void end_compute(const std::filesystem::path& directory, const Status& cause);
+  /// Kills the running primary or the replica that has this data directory, and returns whether there is one.
+  bool end_compute(const std::filesystem::path& directory, const Status& cause);
   Task<> retire_replicas();
   void handle_view_change();
   void handle_requirements_notice(proto::Requirements requirements);

@@ -49,11 +49,6 @@ bool exceeds_free_space(size_t size_bytes) {
   return is_disk_short();
 }
 
-void raise_short_disk_error(const char* operation) {
-  ereport(ERROR, errcode(ERRCODE_DISK_FULL),
-          errmsg("could not %s: less than %d MB of the compute's disk is free", operation, reserved_disk_mb));
-}
-
 /// PostgreSQL would keep them until the slot is read again.
 void remove_decoding_spill_files() {
   const char* directory_path = psprintf("%s/%s", kSlotDirectory, NameStr(MyReplicationSlot->data.name));
@@ -91,6 +86,11 @@ void handle_message(ErrorData* error) {
 bool is_disk_short() {
   struct statvfs disk{};
   return statvfs(".", &disk) == 0 && disk.f_bavail * disk.f_frsize < reserved_disk_mb * kMiB;
+}
+
+void raise_short_disk_error(const char* operation) {
+  ereport(ERROR, errcode(ERRCODE_DISK_FULL),
+          errmsg("could not %s: less than %d MB of the compute's disk is free", operation, reserved_disk_mb));
 }
 
 void check_disk_growth(const char* operation, size_t size_bytes) {

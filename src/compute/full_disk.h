@@ -12,6 +12,7 @@ void init_full_disk_handling();
 
 /// Whether less than baton.reserved_disk is free.
 bool is_disk_short();
+void raise_short_disk_error(const char* operation);
 
 /// Call it before a statement adds `size_bytes` to local files in `operation`. Raises 53100 if the disk is
 /// short and this process has added a significant amount since its last check.

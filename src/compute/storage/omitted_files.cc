@@ -7,6 +7,7 @@
 #include <algorithm>
 
 #include "common/file.h"
+#include "compute/full_disk.h"
 #include "compute/storage/remote_calls.h"
 #include "wal/startup/startup.h"
 
@@ -78,6 +79,11 @@ void download_file(const ForkId& fork, BlockRange blocks, const char* path, off_
     const size_t size_bytes = fetch_unmodified_pages(fork, batch).copy(pages, size_t{batch.count} * BLCKSZ);
     for (size_t start = 0; options.process_page != nullptr && start < size_bytes; start += BLCKSZ)
       options.process_page(fork, batch.first + start / BLCKSZ, pages + start);
+    // Only a saved unlogged relation is large. Ending the compute for its size would empty it.
+    if (options.is_exclusive && is_disk_short()) {
+      unlink(temporary_path.data());
+      raise_short_disk_error("download an unlogged relation");
+    }
     write_bytes(temporary_path.data(), {pages, size_bytes}, offset_bytes + off_t{offset} * BLCKSZ);
   }
   pfree(pages);

@@ -1,6 +1,7 @@
 """A tenant whose files fill its agent's disk fails its own statement or compute, and no other tenant's."""
 
 import contextlib
+import shutil
 import time
 
 import psycopg
@@ -28,6 +29,10 @@ def disk(cluster, tmp_path):
             cluster.run("tenant", "swap", name, "--agent=agent-1")
         cluster.query("CREATE UNLOGGED TABLE cart AS SELECT 1 AS id")
         yield mount_points["agent-1"]
+
+
+def leave_free_space(disk, megabytes):
+    run_program("fallocate", "--length", shutil.disk_usage(disk).free - (megabytes << 20), disk / f"filler-{megabytes}")
 
 
 def get_term(cluster, name):
@@ -98,7 +103,37 @@ def test_compute_whose_files_have_grown_ends_instead_of_the_largest(cluster, dis
 
 
 def test_other_files_on_the_disk_make_primaries_move_with_their_unlogged_tables(cluster, disk):
-    free_bytes = int(run_program("df", "--output=avail", "--block-size=1", disk).stdout.split()[1])
-    run_program("fallocate", "--length", free_bytes - (12 << 20), disk / "filler")
+    leave_free_space(disk, megabytes=12)
     wait_until(lambda: cluster.wait_for_primary()["primary"]["agent"] == "agent-2", "the handover")
     assert cluster.query("TABLE cart") == [(1,)]
+
+
+def test_unlogged_table_that_does_not_fit_on_the_successor_survives(cluster, disk):
+    cluster.run("tenant", "swap", "writer", "--agent=agent-2")
+    cluster.query(
+        "CREATE UNLOGGED TABLE stock AS SELECT repeat('x', 1000) FROM generate_series(1, 40000)", name="writer"
+    )
+    leave_free_space(disk, megabytes=55)
+    with expect_same_terms(cluster, "main"):
+        cluster.run("tenant", "swap", "writer", "--agent=agent-1")
+        with pytest.raises(psycopg.errors.DiskFull, match=SHORT_DISK_MESSAGE):
+            cluster.query("SELECT count(*) FROM stock", name="writer")
+    cluster.run("tenant", "swap", "writer", "--agent=agent-2")
+    assert cluster.query("SELECT count(*) FROM stock", name="writer") == [(40000,)]
+
+
+def test_primary_whose_initial_files_do_not_fit_moves_to_another_agent(cluster, disk):
+    cluster.run("tenant", "set", "writer", "max_prepared_transactions=5000")
+    for name in ("main", "writer"):
+        cluster.run("tenant", "swap", name, "--agent=agent-2")
+    with cluster.connect("writer") as connection, connection.pipeline():
+        for index in range(4500):
+            connection.execute("BEGIN")
+            connection.execute(f"PREPARE TRANSACTION 'p{index}'")
+    term = get_term(cluster, "writer")
+    leave_free_space(disk, megabytes=49)
+    time.sleep(1)  # The agent measures its baseline.
+    leave_free_space(disk, megabytes=32)
+    cluster.run("tenant", "swap", "writer", "--agent=agent-1", check=False)
+    wait_until(lambda: cluster.wait_for_primary("writer", above_term=term)["primary"]["agent"] == "agent-2", "the move")
+    assert get_term(cluster, "writer") <= term + 2, cluster.run("tenant", "events", "writer").stdout
