@@ -7,9 +7,9 @@ import pytest
 from support.computes import stall_log, wait_for_event
 from support.libpq_requests import has_result, read_result, send_query
 
-# A reply that was wrongly released arrives within this many seconds.
 # After a stall that exceeds these timeouts, an agent that resumes would replace the primary.
 SHARED_NODE_OPTIONS = {"keeper.silence_timeout": "60s", "agent.hang_timeout": "60s"}
+# A reply that was wrongly released arrives within this many seconds.
 HOLD_TIME = 0.3
 
 
