@@ -17,15 +17,6 @@ namespace {
 
 constexpr size_t kReadWidth = 64;
 
-/// A WAL object is a chunk without `wal` and `batch_key`.
-struct WalChunk {
-  proto::StreamPosition end;
-  Lsn start_lsn;
-  std::string wal;
-  std::string batch_key;
-  bool is_damaged = false;
-};
-
 /// By start_lsn.
 using Chunks = std::multimap<Lsn, WalChunk>;
 
@@ -39,22 +30,6 @@ size_t parse_header_bytes(const std::string& key) {
 int64_t parse_upload_time_us(const std::string& key) {
   int64_t time_us = 0;
   return absl::SimpleHexAtoi(key.substr(std::strlen(kBatchPrefix), 16), &time_us) ? time_us : 0;
-}
-
-StatusOr<std::vector<WalChunk>> parse_batch(const std::string& key, std::string_view content) {
-  const size_t header_bytes = parse_header_bytes(key);
-  proto::WalBatchHeader header;
-  RETURN_IF_ERROR(decode_stored_message(content.substr(0, header_bytes), header));
-  content.remove_prefix(std::min(header_bytes, content.size()));
-  std::vector<WalChunk> chunks;
-  for (const proto::WalBatchHeader::Chunk& chunk : header.chunks()) {
-    const std::string_view wal = content.substr(0, chunk.size_bytes());
-    content.remove_prefix(wal.size());
-    const uint64_t size_bytes = std::min<uint64_t>(chunk.size_bytes(), chunk.end().lsn());
-    const bool is_damaged = wal.size() != size_bytes || compute_crc32c(wal) != chunk.crc();
-    chunks.push_back({chunk.end(), Lsn(chunk.end().lsn() - size_bytes), std::string(wal), key, is_damaged});
-  }
-  return chunks;
 }
 
 /// `unreadable_keys` are the batches with a damaged header, which can have the WAL of any timeline.
@@ -115,6 +90,22 @@ Status WalBatch::upload(const Bucket& bucket) const {
   return bucket.root->put(fmt::format("{}{:016x}-{:016x}-{}", kBatchPrefix, get_unix_time_us(),
                                       generate_random_id(), header.size()),
                           header + wal_);
+}
+
+StatusOr<std::vector<WalChunk>> parse_batch(const std::string& key, std::string_view content) {
+  const size_t header_bytes = parse_header_bytes(key);
+  proto::WalBatchHeader header;
+  RETURN_IF_ERROR(decode_stored_message(content.substr(0, header_bytes), header));
+  content.remove_prefix(std::min(header_bytes, content.size()));
+  std::vector<WalChunk> chunks;
+  for (const proto::WalBatchHeader::Chunk& chunk : header.chunks()) {
+    const std::string_view wal = content.substr(0, chunk.size_bytes());
+    content.remove_prefix(wal.size());
+    const uint64_t size_bytes = std::min<uint64_t>(chunk.size_bytes(), chunk.end().lsn());
+    const bool is_damaged = wal.size() != size_bytes || compute_crc32c(wal) != chunk.crc();
+    chunks.push_back({chunk.end(), Lsn(chunk.end().lsn() - size_bytes), std::string(wal), key, is_damaged});
+  }
+  return chunks;
 }
 
 StatusOr<proto::WalBatchHeader> read_batch_header(const Bucket& bucket, const std::string& key) {

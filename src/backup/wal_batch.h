@@ -21,6 +21,17 @@ class WalBatch {
   std::string wal_;
 };
 
+/// A WAL object is a chunk without `wal` and `batch_key`.
+struct WalChunk {
+  proto::StreamPosition end;
+  Lsn start_lsn;
+  std::string wal;
+  std::string batch_key;
+  bool is_damaged = false;
+};
+
+/// `key` ends with the size of the header.
+StatusOr<std::vector<WalChunk>> parse_batch(const std::string& key, std::string_view content);
 StatusOr<proto::WalBatchHeader> read_batch_header(const Bucket& bucket, const std::string& key);
 
 struct ChunkLocation {

@@ -13,11 +13,14 @@ bool parse_backup_batch(std::string_view input) {
   proto::WalBatchHeader header;
   if (!header.ParseFromArray(input.data(), static_cast<int>(input.size()))) return false;
   const std::string stored_header = encode_stored_message(header);
-  const auto chunks = backup::parse_batch(stored_header + std::string(kWal), stored_header.size());
+  const auto chunks =
+      backup::parse_batch(fmt::format("batch-{}", stored_header.size()), stored_header + std::string(kWal));
   BATON_CHECK(chunks.ok());
-  for (const backup::WalChunk& chunk : *chunks)
-    BATON_CHECK(kWal.find(chunk.wal) != std::string_view::npos && chunk.wal.size() <= chunk.end.lsn());
-  return !chunks->empty();
+  for (const backup::WalChunk& chunk : *chunks) {
+    BATON_CHECK(kWal.find(chunk.wal) != std::string_view::npos);
+    BATON_CHECK(chunk.is_damaged || chunk.wal.size() <= chunk.end.lsn());
+  }
+  return std::ranges::count(*chunks, false, &backup::WalChunk::is_damaged) > 0;
 }
 
 std::vector<std::string> make_backup_batches() {
