@@ -4,6 +4,7 @@
 
 #include "agent/term/pageserver_client.h"
 #include "log_client/log_reader.h"
+#include "protocol/agent.pb.h"
 #include "runtime/metrics.h"
 
 namespace baton::agent {
@@ -19,6 +20,11 @@ constexpr Duration kMaxRetryDelay = 3s;
 constexpr double kStartPriority = -1;
 /// Exceeds the time for which a keeper tries object storage.
 constexpr Duration kWalCheckTimeout = 15s;
+/// After this many starts from one checkpoint, the WAL since then may have a gap.
+constexpr int kMaxReplayStartCount = 3;
+/// Limits the checkpoints for a replica that fails for another reason.
+constexpr Duration kCheckpointRequestInterval = 1min;
+constexpr Duration kCheckpointRequestTimeout = 2s;
 
 /// A started replica would wait for this WAL, while the next attempt gets a later checkpoint.
 Task<Status> check_wal_readable(rpc::Client* client, catalog::TenantPtr tenant,
@@ -136,13 +142,17 @@ Task<Status> Replica::start_compute(FallbackSettings fallback_settings) {
   }
   CO_RETURN_IF_ERROR(
       co_await environment_->check_start(tenant_, startup.message.requirements_file(), /*is_replica=*/true));
-  CO_RETURN_IF_ERROR(co_await check_wal_readable(context_.node.client.get(), tenant_, states,
-                                                 Lsn(startup.message.start_lsn())));
+  const Lsn start_lsn(startup.message.start_lsn());
+  replay_start_count_ =
+      std::exchange(replay_start_lsn_, start_lsn) == start_lsn ? replay_start_count_ + 1 : 1;
+  const Status wal_status =
+      co_await check_wal_readable(context_.node.client.get(), tenant_, states, start_lsn);
+  if (!wal_status.ok() || replay_start_count_ > kMaxReplayStartCount) co_await request_checkpoint(states);
+  CO_RETURN_IF_ERROR(wal_status);
   if (is_stopped_) co_return absl::CancelledError();
   compute_ = std::make_shared<Compute>(context_, tenant_, std::move(reservation), true, fallback_settings);
   start_options_version_ = tenant_->options_version();
-  CO_RETURN_IF_ERROR(
-      co_await compute_->install_archive(std::move(startup.payload), {}, Lsn(startup.message.start_lsn())));
+  CO_RETURN_IF_ERROR(co_await compute_->install_archive(std::move(startup.payload), {}, start_lsn));
   for (const auto& [name, value] : compute_->find_exceeded_limits())
     limits_[name] = std::max(limits_[name], value);
   CO_RETURN_IF_ERROR(follow_primary_limits());
@@ -153,6 +163,20 @@ Task<Status> Replica::start_compute(FallbackSettings fallback_settings) {
   is_ready_ = true;
   spdlog::info("{}: ready after {} ms", compute_->get_label(), to_milliseconds(Clock::now() - start_time));
   co_return OkStatus();
+}
+
+Task<> Replica::request_checkpoint(std::vector<proto::LogState> states) {
+  if (Clock::now() < next_checkpoint_request_time_) co_return;
+  const proto::Writer& writer = std::ranges::max_element(states, {}, [](const proto::LogState& state) {
+                                  return state.writer().term();
+                                })->writer();
+  const catalog::NodePtr agent = context_.node.catalog->find_node(writer.agent_id());
+  if (!agent) co_return;
+  proto::StartCheckpointRequest request;
+  request.set_timeline(tenant_->timeline());
+  const auto reply = co_await context_.node.client->call<proto::Empty>(agent->node().address(), request,
+                                                                       kCheckpointRequestTimeout);
+  if (reply.ok()) next_checkpoint_request_time_ = Clock::now() + kCheckpointRequestInterval;
 }
 
 Task<Status> Replica::supervise_compute() {

@@ -31,6 +31,8 @@ class Replica : public std::enable_shared_from_this<Replica> {
  private:
   static Task<> run(std::shared_ptr<Replica> self);
   Task<Status> start_compute(FallbackSettings fallback_settings);
+  /// Asks the primary for a checkpoint, after which a replica needs no earlier WAL or pages.
+  Task<> request_checkpoint(std::vector<proto::LogState> states);
   Task<Status> supervise_compute();
   Task<> hand_over_sessions();
   Status follow_primary_limits();
@@ -45,6 +47,10 @@ class Replica : public std::enable_shared_from_this<Replica> {
   SettingsFallback settings_fallback_;
   /// The options_version with which `compute_` was created.
   uint64_t start_options_version_ = 0;
+  /// Where the latest computes began to replay, and how many in a row did so.
+  Lsn replay_start_lsn_;
+  int replay_start_count_ = 0;
+  TimePoint next_checkpoint_request_time_;
   bool is_ready_ = false;
   bool is_stopped_ = false;
 };

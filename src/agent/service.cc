@@ -71,6 +71,7 @@ class AgentService : public node::Service {
   Task<StatusOr<proto::Empty>> check_options_applied(proto::CheckOptionsAppliedRequest request);
   Task<StatusOr<proto::Empty>> check_pageserver_access(TimelineId timeline);
   Task<StatusOr<proto::Empty>> flush_wal(proto::FlushWalRequest request);
+  Task<StatusOr<proto::Empty>> start_checkpoint(proto::StartCheckpointRequest request);
   Task<StatusOr<proto::UnloggedRelations>> find_unlogged_relations(
       proto::FindUnloggedRelationsRequest request);
   /// Every error is Unavailable, so that a repeated request reaches the primary's successor.
@@ -228,6 +229,8 @@ void AgentService::add_handlers(node::Node& node) {
   node.router->add_async_handler<proto::CheckOptionsAppliedRequest>(
       std::bind_front(&AgentService::check_options_applied, this));
   node.router->add_async_handler<proto::FlushWalRequest>(std::bind_front(&AgentService::flush_wal, this));
+  node.router->add_async_handler<proto::StartCheckpointRequest>(
+      std::bind_front(&AgentService::start_checkpoint, this));
   node.router->add_async_handler<proto::FindUnloggedRelationsRequest>(
       std::bind_front(&AgentService::find_unlogged_relations, this));
   node.router->add_async_handler<proto::CheckSettingsRequest>(
@@ -427,6 +430,11 @@ Task<StatusOr<proto::UnloggedRelations>> AgentService::find_unlogged_relations(
 
 Task<StatusOr<proto::Empty>> AgentService::flush_wal(proto::FlushWalRequest request) {
   CO_RETURN_IF_ERROR((co_await run_on_primary(request.timeline(), proto::FLUSH_WAL)).status());
+  co_return proto::Empty();
+}
+
+Task<StatusOr<proto::Empty>> AgentService::start_checkpoint(proto::StartCheckpointRequest request) {
+  CO_RETURN_IF_ERROR((co_await run_on_primary(request.timeline(), proto::START_CHECKPOINT)).status());
   co_return proto::Empty();
 }
 

@@ -23,6 +23,7 @@ extern "C" {
 #include "libpq/auth.h"
 #include "libpq/libpq.h"
 #include "libpq/pqformat.h"
+#include "postmaster/bgwriter.h"
 #include "postmaster/interrupt.h"
 #include "postmaster/postmaster.h"
 #include "replication/message.h"
@@ -139,6 +140,7 @@ std::string run_command(proto::ControlCommand command) {
   proto::ControlStatus status;
   if (command == proto::GET_STATUS) list_running_statements(status);
   if (command == proto::FLUSH_WAL) XLogFlush(GetXLogInsertEndRecPtr());
+  if (command == proto::START_CHECKPOINT) RequestCheckpoint(CHECKPOINT_IMMEDIATE | CHECKPOINT_FORCE);
   if (command == proto::STOP_CLEANLY) stop_cleanly();
   if (command == proto::STOP_CLEANLY_IF_IDLE) stop_cleanly_if_idle();
   if (command == proto::RESUME_AFTER_STOP) resume_after_stop();

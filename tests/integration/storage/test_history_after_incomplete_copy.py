@@ -1,7 +1,9 @@
 """An older or incomplete copy of the bucket costs only the history whose layers and WAL exist nowhere."""
 
+import contextlib
 import re
 
+import psycopg
 import pytest
 
 from support.bucket_copies import TRIMMING_OPTIONS, lose_uploads
@@ -138,10 +140,37 @@ def test_replica_starts_from_history_that_the_repair_has_uploaded(new_cluster):
 
     cluster.run("tenant", "flush", TENANT, timeout=60)
 
+    replace_replica(cluster)
+    assert get_digest(cluster, TENANT, replica=True) == expected
+
+
+@pytest.mark.parametrize("has_checkpoint_wal", [True, False])
+def test_replica_starts_although_wal_since_the_checkpoint_is_lost(new_cluster, has_checkpoint_wal):
+    cluster = new_cluster
+    start_with_items(cluster, "--replicas=1")
+    flush_restore_point(cluster)
+    with lose_uploads(cluster):
+        update_items(cluster, TENANT)
+        if not has_checkpoint_wal:
+            cluster.query("CHECKPOINT", name=TENANT, admin=True)
+        cluster.query("CREATE TABLE staging AS SELECT repeat('x', 500) FROM generate_series(1, 60000)", name=TENANT)
+        _, expected = flush_restore_point(cluster)
+
+    cluster.run("tenant", "flush", TENANT, timeout=60)
+
+    replace_replica(cluster)
+
+    def read_replica():
+        with contextlib.suppress(psycopg.OperationalError):
+            return get_digest(cluster, TENANT, replica=True)
+
+    assert wait_until(read_replica, "a read on a replica", timeout=40) == expected
+
+
+def replace_replica(cluster):
     replica_pid = wait_until(lambda: find_replica_pid(cluster), "the first replica")
     kill_tree(replica_pid)
     wait_until(lambda: find_replica_pid(cluster) not in (None, replica_pid), "a new replica", timeout=30)
-    assert get_digest(cluster, TENANT, replica=True) == expected
 
 
 def find_replica_pid(cluster):
