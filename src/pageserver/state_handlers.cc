@@ -93,7 +93,7 @@ Task<bool> start_rollback_repair(TimelinePtr timeline) {
   co_return !absl::IsDataLoss(timeline->sync.error);
 }
 
-/// An operator may reset the setting before the restored tenant has ever started.
+/// For branches, and restorations by release 0.2.0. An operator may reset the setting before the first start.
 bool may_lack_commits(const proto::TenantRecord& tenant) {
   return tenant.settings().contains(kDataLostAfterParameter) ||
          (!tenant.former_timelines().empty() && tenant.previous_settings().contains(kDataLostAfterParameter));
@@ -123,8 +123,11 @@ class StateHandlers {
       // The checkpoint shows whether a term has started since that position.
       const proto::TenantRecord& tenant = *timeline->tenant;
       const Lsn discarded_lsn(may_lack_commits(tenant) ? tenant.start_lsn() : tenant.restored_lsn());
-      if (!request.is_replica() && timeline->ingester->get_checkpoint_redo_lsn() < discarded_lsn)
-        state = wal::skip_xid_epochs(*state, tenant.former_timelines_size());
+      const Lsn redo_lsn = timeline->ingester->get_checkpoint_redo_lsn();
+      if (!request.is_replica() && redo_lsn < discarded_lsn) {
+        state = wal::skip_xid_epochs(*state, tenant.former_timelines_size() + tenant.xid_range_offset(),
+                                     redo_lsn < Lsn(tenant.site_recovery_lsn()));
+      }
       requirements_file = timeline->ingester->get_file_content(wal::kRequirementsFile);
       co_return OkStatus();
     }));

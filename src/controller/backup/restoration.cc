@@ -272,7 +272,10 @@ class Restoration {
     copy.set_end_lsn(tail.end.lsn());
     copy.set_time_us(tail.end.time_us());
     if (!record.has_history_end()) record.set_state(TenantRecord::DELETING);
-    if (!copy.is_final()) {
+    // A final copy does not prove that the tenant stayed deleted.
+    const bool may_lack_commits =
+        !copy.is_final() || (request_.accepts_data_loss() && is_last_timeline(record));
+    if (may_lack_commits) {
       (*record.mutable_settings())[kDataLostAfterParameter] =
           absl::FormatTime(absl::RFC3339_sec, absl::FromUnixMicros(copy.time_us()), absl::UTCTimeZone());
     }
@@ -284,6 +287,10 @@ class Restoration {
                                  : std::clamp(std::chrono::seconds(record.retention_seconds()),
                                               kFormerAdoptionPeriod, kAdoptionPeriod);
     end.set_time_us(get_unix_time_us() + period.count());
+    // The random part separates two recoveries from one backup.
+    if (may_lack_commits && !adoption->is_continued)
+      end.set_lost_xid_range_count(kLostXidCycleCount * kXidRangesPerCycle +
+                                   generate_random_id() % kXidRangesPerCycle);
     end.set_family(co_await read_family(adoption));
     if (is_last_timeline(record))
       (*record.mutable_restored_end_lsns())[record.timeline()] = backup::get_min_end_lsn(end);

@@ -55,6 +55,13 @@ void adopt_successor(TenantRecord& tenant, const Observations& observations) {
   tenant.clear_obsolete_shard_counts();
 }
 
+void inherit_xid_ranges(const TenantRecord& deleted, TenantRecord& tenant) {
+  const uint64_t lost_range_count = deleted.history_end().lost_xid_range_count();
+  tenant.set_xid_range_offset(deleted.xid_range_offset() + lost_range_count);
+  tenant.set_site_recovery_lsn(lost_range_count == 0 ? deleted.site_recovery_lsn() : tenant.start_lsn());
+  if (lost_range_count != 0) tenant.set_restored_lsn(tenant.start_lsn());
+}
+
 Transition commit_replacement(const StepContext& context) {
   const Observations& observations = context.observations;
   Transition transition = context.begin_commit();
@@ -89,6 +96,8 @@ Action advance_creation(const StepContext& context) {
                                                 !context.operation.actor().is_admin());
   if (request.is_undeletion() && (request.has_source_lsn() || request.has_source_time_us()))
     transition.tenant->set_restored_lsn(transition.tenant->start_lsn());
+  if (request.is_undeletion() && context.observations.source)
+    inherit_xid_ranges(*context.observations.source, *transition.tenant);
   return transition;
 }
 

@@ -4,6 +4,7 @@
 
 #include "common/checksum.h"
 #include "common/file.h"
+#include "common/lost_data.h"
 #include "common/units.h"
 #include "wal/ingest/slru.h"
 #include "wal/replication_files.h"
@@ -233,13 +234,17 @@ StatusOr<Startup> build_startup(const StartupState& state, const PageReader& rea
                           : build_primary_startup(state, read_pages, scope);
 }
 
-std::shared_ptr<const StartupState> skip_xid_epochs(const StartupState& state, uint64_t timeline_index) {
+std::shared_ptr<const StartupState> skip_xid_epochs(const StartupState& state, uint64_t timeline_index,
+                                                    bool precedes_lost_timelines) {
   // The ranges repeat, because a branch begins again at timeline_index 0 with the epoch of its source.
   constexpr uint64_t kEpochsPerRange = 64;
-  constexpr uint64_t kEpochsPerCycle = 1024 * kEpochsPerRange;
+  constexpr uint64_t kEpochsPerCycle = kXidRangesPerCycle * kEpochsPerRange;
   const uint64_t old_epoch = state.cluster.control.checkPointCopy.nextXid.value >> 32;
+  // The first lost timeline has skipped up to a cycle, and each later one a range.
+  const uint64_t lost_epoch_count = precedes_lost_timelines ? kLostXidCycleCount * kEpochsPerCycle : 0;
   // The discarded history may have continued into the next range.
-  const uint64_t min_epoch = old_epoch + kEpochsPerRange / 2;
+  const uint64_t min_epoch =
+      std::max(old_epoch + kEpochsPerRange / 2 + lost_epoch_count, timeline_index * kEpochsPerRange);
   const uint64_t new_epoch = min_epoch + (timeline_index * kEpochsPerRange - min_epoch) % kEpochsPerCycle;
   const uint64_t skipped_xid_count = (new_epoch - old_epoch) << 32;
   const auto result = std::make_shared<StartupState>(state);

@@ -43,8 +43,10 @@ StatusOr<std::string> create_template(const PostgresRuntime& runtime,
 
 /// Returns a primary's `state` with the same 32-bit transaction ids in a later epoch, so that PostgreSQL
 /// reports no status for an id of a discarded history. The tenant's timelines differ in `timeline_index`, and
-/// get separate ranges of epochs even if they start from the same state.
-std::shared_ptr<const StartupState> skip_xid_epochs(const StartupState& state, uint64_t timeline_index);
+/// get separate ranges of epochs even if they start from the same state. `precedes_lost_timelines` also skips
+/// the ranges that a lost site may have given to timelines which its backup lacks.
+std::shared_ptr<const StartupState> skip_xid_epochs(const StartupState& state, uint64_t timeline_index,
+                                                    bool precedes_lost_timelines);
 
 bool has_unlogged_relations(const StartupState& state);
 
