@@ -71,4 +71,5 @@ with the chosen layout. With the image file, before its fix, it had 6.6% and 592
   counts pages. The test of a follower's warming had timed out in two of four runs, and then passed four of four. That test also assumed that
   the owner serves all reads, but a compute prefers the follower once the owner has been slow. A follower's own counts are still lost with it.
 - The model test first found three of nine planted bugs, because the garbage estimate rejected most unsafe layers by accident. It now
-  also runs with thresholds that keep every permitted layer, and finds eight. It misses keeping a layer that a step has partly rewritten.
+  also runs with thresholds that keep every permitted layer, and finds eight. The ninth, keeping a layer that a step has partly rewritten,
+  needs a threshold that changes between steps, which `ReadsMatchTheModelIfStepsKeepDifferentLayers` has.

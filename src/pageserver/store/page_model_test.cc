@@ -101,6 +101,10 @@ class Scenario {
     compare_history();
   }
 
+  /// Lets the next compaction step keep the layers that the previous one has begun to rewrite, or the
+  /// reverse.
+  void vary_garbage_threshold() { servers_[0].node->storage.max_kept_garbage_percent = draw(2) * 20'000; }
+
  private:
   struct Server {
     std::unique_ptr<TestNode> node;
@@ -286,12 +290,14 @@ class Scenario {
   std::array<Server, 2> servers_;
 };
 
-void run_scenarios(int seed_count, bool has_long_history, Coverage& coverage) {
+void run_scenarios(int seed_count, bool has_long_history, Coverage& coverage, bool varies_threshold = false) {
   const int first_seed = seed_count * GTEST_FLAG_GET(random_seed);
   for (int seed = first_seed; seed < first_seed + seed_count; ++seed) {
     Scenario scenario(seed, has_long_history, coverage);
-    for (int step = 0; step < 400; ++step)
+    for (int step = 0; step < 400; ++step) {
+      if (varies_threshold) scenario.vary_garbage_threshold();
       ASSERT_NO_FATAL_FAILURE(scenario.run_step()) << "seed=" << seed << " step=" << step;
+    }
   }
 }
 
@@ -301,6 +307,14 @@ TEST(PageModelTest, ReadsOfThinnedHistoryMatchTheModel) {
 
   EXPECT_GT(coverage.thinned_history_count, 100);
   EXPECT_GT(coverage.kept_history_layer_count, 100);
+}
+
+TEST(PageModelTest, ReadsMatchTheModelIfStepsKeepDifferentLayers) {
+  Coverage coverage;
+  ASSERT_NO_FATAL_FAILURE(run_scenarios(6, /*has_long_history=*/false, coverage, /*varies_threshold=*/true));
+
+  EXPECT_GT(coverage.kept_layer_count, 200);
+  EXPECT_GT(coverage.pending_base_count, 100);
 }
 
 TEST(PageModelTest, ReadsMatchTheModel) {
