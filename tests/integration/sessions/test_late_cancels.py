@@ -79,6 +79,17 @@ def test_error_means_no_effect(shared_cluster, observer, client, name, is_extend
     assert client.query("ROLLBACK; SET statement_timeout = 0; SELECT 1") == [("1",)]
 
 
+@pytest.mark.parametrize("name", ["commit_prepared", "drop_database"])
+def test_transaction_timeout_spares_a_statement_that_has_taken_effect(shared_cluster, observer, client, name):
+    preparation, statement, has_effect = (text.format(f"{name}_transaction") for text in STATEMENTS[name])
+    client.query(preparation)
+    client.query(f"SET transaction_timeout = {TIMEOUT_SECONDS * 1000}")
+
+    errors = interrupt_flush(shared_cluster, observer, client, encode_query(statement), is_canceled=False)
+
+    assert errors == ([] if get_value(observer, has_effect) else ["25P04"])
+
+
 @pytest.mark.parametrize(
     "request_bytes",
     [
