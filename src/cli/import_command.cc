@@ -259,6 +259,7 @@ StatusOr<RoleScripts> prepare_tenant(const ImportStream& stream, const std::stri
   RETURN_IF_ERROR(run_query(url, fmt::format("ALTER ROLE {} NOLOGIN", kOwnerRole)).status());
   obstacles.add_error(check_extensions(source_database, url));
   obstacles.add_error(check_money_format(source_database, url));
+  obstacles.add_error(check_builtin_text_search(source_database, url));
   ASSIGN_OR_RETURN(const SourceSettings settings, SourceSettings::read(source_database, url));
   for (const std::string& description : settings.list_limitations())
     fmt::print(stderr, "note: {}\n", description);
@@ -363,11 +364,18 @@ Status purge_tenant(ClusterClient& cluster, const proto::TenantRecord& tenant) {
   return absl::IsNotFound(status) ? OkStatus() : status;
 }
 
+Status protect_tenant(ClusterClient& cluster, const proto::TenantRecord& tenant) {
+  ASSIGN_OR_RETURN(ApiClient api, ApiClient::open(cluster.get_directory(), /*is_directory_explicit=*/true));
+  return api.run_operation("PATCH", make_tenant_path(tenant.name()), {{"is_protected", true}}).status();
+}
+
 StatusOr<proto::TenantRecord> create_tenant(ClusterClient& cluster, const SourceDatabase& source_database,
                                             const ImportOptions& options) {
   proto::CreateTenantRequest creation;
   creation.set_name(options.name);
   *creation.mutable_options() = options.tenant_options;
+  // A failure or --check purges the tenant.
+  creation.mutable_options()->clear_is_protected();
   creation.set_shard_count(options.shard_count);
   RETURN_IF_ERROR(add_source_extensions(source_database, *creation.mutable_options()));
   if (options.follows_source) (*creation.mutable_options()->mutable_settings())["wal_level"] = "logical";
@@ -398,7 +406,9 @@ Status create_copy(ClusterClient& cluster, ImportStream& stream, const ImportOpt
   });
   if (status.ok() && !options.is_check_only) {
     if (!options.follows_source) print_job_hint(*tenant);
-    return OkStatus();
+    if (!options.tenant_options.is_protected()) return OkStatus();
+    return add_context(protect_tenant(cluster, *tenant),
+                       "the copy is complete, but the tenant is not protected");
   }
   const Status purge_status = purge_tenant(cluster, *tenant);
   if (may_have_slot && !stream.drop_slot().ok())

@@ -30,6 +30,14 @@ constexpr std::string_view kCopyQuery = R"(
     FROM pg_largeobject_metadata WHERE NOT pg_has_role(lomowner, 'USAGE') AND NOT EXISTS (
       SELECT FROM aclexplode(lomacl) WHERE privilege_type = 'SELECT' AND (grantee = 0 OR pg_has_role(grantee, 'USAGE')))
     GROUP BY lomowner
+  UNION ALL SELECT format('a standby lacks the contents of the unlogged %s: import from the primary', d.oid::regclass)
+    FROM dumped_relation d JOIN pg_class c ON d.oid = c.oid
+    WHERE relpersistence = 'u' AND c.relkind <> 'p' AND pg_is_in_recovery()
+  UNION ALL SELECT format('table %s is WITH OIDS, which PostgreSQL 12 has removed: copy needed values into a column, and '
+                          'use ALTER TABLE ... SET WITHOUT OIDS', d.oid::regclass)
+    FROM dumped_relation d JOIN pg_class c ON d.oid = c.oid WHERE (to_jsonb(c) ->> 'relhasoids')::bool
+  UNION ALL SELECT format('its version %s is newer than the tenant''s 17', current_setting('server_version'))
+    WHERE current_setting('server_version_num')::int >= 180000
   -- Versions before 16 allow this.
   UNION ALL SELECT 'since PostgreSQL 16, an inherited column is generated either in both the parent and the child or '
       'in neither, so use ALTER TABLE ... DROP EXPRESSION for: '
@@ -116,6 +124,30 @@ constexpr std::string_view kFollowQuery = R"(,
       WHERE relrowsecurity AND relforcerowsecurity AND NOT rolsuper AND NOT rolbypassrls
     UNION ALL SELECT 'it has large objects' WHERE EXISTS (SELECT FROM pg_largeobject_metadata))";
 
+/// Valid changes that would stop the subscription, which acts as each table's owner and parses every column.
+/// Follows a definition of `followed_table` as kFollowedTables.
+constexpr std::string_view kApplyQuery = R"(
+  SELECT format('the subscription needs GRANT %s ON %s TO %s until the cutover', string_agg(privilege, ', '),
+                oid::regclass, relowner::regrole)
+    FROM followed_table, unnest('{SELECT, INSERT, UPDATE, DELETE, TRUNCATE}'::text[]) AS privilege
+    WHERE relkind = 'r' AND NOT has_table_privilege(relowner, oid, privilege) GROUP BY oid, relowner
+  UNION ALL SELECT format('stored values can violate the constraint %I of domain %s: validate or drop it', conname,
+                          contypid::regtype)
+    FROM pg_constraint WHERE contypid <> 0 AND NOT convalidated)";
+
+/// Returns the text search configurations and dictionaries of PostgreSQL as a JSON object. Each has a
+/// description, which can depend on the version, and whether it was changed after initdb. That maps 19 types
+/// of tokens.
+constexpr const char* kBuiltinSearchQuery = R"(
+  SELECT jsonb_object_agg(name, jsonb_build_array(description, is_changed)) FROM
+    (SELECT coalesce(max(xmin::text::bigint), 0) FROM pg_extension WHERE extname = 'plpgsql') AS initdb(last_xid), LATERAL (
+    SELECT 'configuration ' || cfgname, string_agg(concat(maptokentype, ' ', dictname), ' ' ORDER BY maptokentype, mapseqno),
+        max(m.xmin::text::bigint) > last_xid OR count(*) <> 19
+      FROM pg_ts_config c LEFT JOIN pg_ts_config_map m ON mapcfg = c.oid LEFT JOIN pg_ts_dict d ON mapdict = d.oid
+      WHERE c.oid < 16384 GROUP BY cfgname
+    UNION ALL SELECT 'dictionary ' || dictname, dictinitoption, xmin::text::bigint > last_xid FROM pg_ts_dict WHERE oid < 16384
+    ) AS object(name, description, is_changed))";
+
 constexpr const char* kSlotQuery = R"(
   SELECT 'it has no free replication slot: raise max_replication_slots'
   FROM pg_replication_slots HAVING count(*) >= current_setting('max_replication_slots')::int)";
@@ -125,6 +157,12 @@ constexpr std::string_view kLimitationsQuery = R"(
   SELECT 'passwords are not copied, so set them with ALTER ROLE for: ' || string_agg(quote_ident(name), ', ' ORDER BY name)
     FROM pg_roles, LATERAL (SELECT {}) AS mapped(name)
     WHERE rolcanlogin AND name NOT IN ('app', 'postgres', 'baton_agent', 'baton_reverse') HAVING count(*) > 0
+  UNION ALL SELECT format('%s functions and relations in pg_catalog, such as %s, are not copied', count(*),
+                          min(pg_describe_object(catalog, id, 0)))
+    FROM (SELECT tableoid, oid, pronamespace FROM pg_proc UNION ALL SELECT tableoid, oid, relnamespace FROM pg_class
+          WHERE relkind IN ('r', 'v')) AS object(catalog, id, namespace)
+    WHERE id >= 16384 AND namespace = 'pg_catalog'::regnamespace
+      AND NOT EXISTS (SELECT FROM pg_depend WHERE (classid, objid, deptype) = (catalog, id, 'e')) HAVING count(*) > 0
   UNION ALL SELECT format('the role %I cannot read the options of the user mapping for %I on server %I, so set them in '
                           'the tenant', current_user, usename, srvname)
     FROM pg_user_mappings WHERE umoptions IS NULL AND NOT current_setting('is_superuser')::bool)";
@@ -167,6 +205,8 @@ void Obstacles::add_follow_obstacles(const SourceDatabase& source_database) {
 
 void Obstacles::add_slot_obstacles(const SourceDatabase& source_database) {
   add_rows(source_database, kSlotQuery, kFollowPrefix);
+  add_rows(source_database, fmt::format("WITH followed_table AS ({}) {}", kFollowedTables, kApplyQuery),
+           kFollowPrefix);
   // A managed service can give this right through a role instead of the attribute REPLICATION.
   add_error(
       add_context(run_statement(source_database.open_replication_session().get(), "IDENTIFY_SYSTEM").status(),
@@ -177,6 +217,22 @@ Status Obstacles::get_status() const {
   if (descriptions_.empty()) return OkStatus();
   return make_error(StatusCode::kFailedPrecondition, "the source has these obstacles:\n  {}",
                     fmt::to_string(fmt::join(descriptions_, "\n  ")));
+}
+
+Status check_builtin_text_search(const SourceDatabase& source_database, const std::string& tenant_url) {
+  ASSIGN_OR_RETURN(const std::string source_objects, run_query(source_database, kBuiltinSearchQuery));
+  ASSIGN_OR_RETURN(const std::string names, run_query(tenant_url,
+                                                      fmt::format(R"(
+    SELECT string_agg(key, ', ') FROM jsonb_each($1) AS source JOIN jsonb_each(({})) AS tenant USING (key)
+    WHERE source.value -> 0 <> tenant.value -> 0 AND 'true' IN (source.value ->> 1, tenant.value ->> 1))",
+                                                                  kBuiltinSearchQuery),
+                                                      {source_objects}));
+  if (names.empty()) return OkStatus();
+  return make_error(
+      StatusCode::kFailedPrecondition,
+      "the built-in text search {} differs between the source and the tenant, and no dump has its "
+      "changes: undo them, and use a changed copy instead",
+      names);
 }
 
 StatusOr<std::vector<std::string>> list_limitations(const SourceDatabase& source_database,

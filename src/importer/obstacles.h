@@ -16,7 +16,7 @@ class Obstacles {
   void add_copy_obstacles(const SourceDatabase& source_database, const RoleMap& role_map);
   /// Adds those for which a subscription would miss a change, or a cutover could not close the source.
   void add_follow_obstacles(const SourceDatabase& source_database);
-  /// Adds those of creating the slots of an import and of its checksums.
+  /// Adds those of creating the slots of an import and of its checksums, and of applying later changes.
   void add_slot_obstacles(const SourceDatabase& source_database);
   /// Fails, naming each obstacle.
   [[nodiscard]] Status get_status() const;
@@ -27,6 +27,9 @@ class Obstacles {
 
   std::vector<std::string> descriptions_;
 };
+
+/// Fails if either database has changed a built-in text search configuration or dictionary, and they differ.
+Status check_builtin_text_search(const SourceDatabase& source_database, const std::string& tenant_url);
 
 /// Describes what an import from this source does not carry over or guarantee.
 StatusOr<std::vector<std::string>> list_limitations(const SourceDatabase& source_database,

@@ -10,8 +10,8 @@ namespace {
 static_assert(kOwnerRole == "app" && kAdminRole == "postgres" && kAgentRole == "baton_agent");
 
 /// Precedes each query on the source. `used_role` has the roles that the database refers to, and their
-/// members. The source's role `app` becomes the tenant's only if it is one of them. The argument is a role's
-/// name in the tenant.
+/// members. The source's role `app` becomes the tenant's only if it is one of them, or reaches data through
+/// PUBLIC or a predefined role. The argument is a role's name in the tenant.
 constexpr std::string_view kDefinitions = R"(
   WITH RECURSIVE source AS (SELECT oid, datdba, datacl FROM pg_database WHERE datname = current_database()),
   mapped_role AS (
@@ -24,15 +24,29 @@ constexpr std::string_view kDefinitions = R"(
        AND (dbid = source.oid OR classid = 'pg_database'::regclass AND objid = source.oid)
      UNION SELECT setrole FROM pg_db_role_setting, source WHERE setdatabase = source.oid
      -- pg_shdepend never lists the initial superuser.
-     UNION SELECT 10::oid)
+     UNION SELECT 10::oid
+     UNION SELECT r.oid FROM mapped_role r, source
+       WHERE rolname = 'app' AND rolcanlogin AND has_database_privilege(r.oid, source.oid, 'CONNECT')
+       -- Every tenant has this role, so there it counts only if joining the owners would bypass row-level security.
+       AND (NOT EXISTS (SELECT FROM pg_extension WHERE extname = 'baton') OR EXISTS (
+         SELECT FROM pg_class JOIN pg_roles o ON relowner = o.oid WHERE relrowsecurity AND NOT o.rolsuper))
+       AND EXISTS (
+         SELECT FROM (
+           SELECT tableoid, oid FROM pg_class c WHERE oid >= 16384 AND relpersistence <> 't' AND CASE
+             WHEN relkind IN ('r', 'p', 'v', 'm', 'f') THEN has_any_column_privilege(r.oid, c.oid, 'SELECT, INSERT, UPDATE') END
+           UNION ALL SELECT tableoid, oid FROM pg_proc p WHERE oid >= 16384 AND prosecdef
+             AND prorettype NOT IN ('trigger'::regtype, 'event_trigger'::regtype)
+             AND has_function_privilege(r.oid, p.oid, 'EXECUTE')) AS usable(catalog, id)
+         WHERE NOT EXISTS (SELECT FROM pg_depend WHERE (classid, objid, deptype) = (catalog, id, 'e'))))
     UNION SELECT member FROM pg_auth_members JOIN used_role ON roleid = used_role.oid),
   copied_role AS (
     SELECT * FROM mapped_role
     WHERE rolname !~ '^pg_' AND rolname NOT IN ('baton_agent', 'baton_reverse')
-      AND (rolname <> 'app' OR oid IN (TABLE used_role))))";
+      AND (rolname <> 'app' OR oid IN (TABLE used_role))),
+  ordinary_grantor(oid, name) AS (SELECT oid, rolname FROM copied_role WHERE NOT rolsuper AND rolname <> 'postgres'))";
 
 /// Managed services have a role `postgres` that is no superuser. Returns whatever acts with its privileges,
-/// unless that is a view over tables without row-level security.
+/// unless that is a view over tables that it may use and that have no row-level security.
 constexpr std::string_view kEscalationQuery = R"(
   SELECT string_agg(description, ', ')
   FROM mapped_role owner, LATERAL (
@@ -41,6 +55,17 @@ constexpr std::string_view kEscalationQuery = R"(
       WHERE relowner = owner.oid AND NOT owner.rolbypassrls AND EXISTS (
         SELECT FROM pg_class WHERE relrowsecurity
           AND (relforcerowsecurity OR NOT pg_has_role(owner.oid, relowner, 'USAGE')))
+    UNION SELECT pg_describe_object(c.tableoid, c.oid, 0) FROM pg_class c JOIN pg_rewrite ON ev_class = c.oid,
+        regexp_matches(ev_action, ':relid ([0-9]+)', 'g') AS match JOIN pg_class used ON used.oid = (match)[1]::oid
+      WHERE c.relowner = owner.oid AND used.oid <> c.oid AND EXISTS (
+        SELECT FROM unnest('{SELECT, INSERT, UPDATE, DELETE}'::text[]) AS privilege
+        WHERE NOT has_table_privilege(owner.oid, used.oid, privilege)
+          AND (privilege = 'SELECT' OR c.relkind <> 'm' AND c.relacl NOTNULL AND used.relkind IN ('r', 'p', 'f')))
+    -- An index and a materialized view call functions as their owner.
+    UNION SELECT pg_describe_object(c.tableoid, c.oid, 0) FROM pg_class c LEFT JOIN pg_rewrite r ON ev_class = c.oid
+        JOIN pg_depend ON (classid, objid) IN ((c.tableoid, c.oid), (r.tableoid, r.oid))
+        JOIN pg_proc p ON (refclassid, refobjid) = (p.tableoid, p.oid) JOIN pg_roles author ON proowner = author.oid
+      WHERE relowner = owner.oid AND relkind IN ('i', 'm') AND proowner <> owner.oid AND NOT author.rolsuper
     UNION SELECT 'role ' || rolname FROM pg_auth_members JOIN copied_role ON member = copied_role.oid
       WHERE roleid = owner.oid AND NOT rolsuper) AS dependent(description)
   WHERE rolname = 'postgres' AND NOT rolsuper)";
@@ -65,14 +90,26 @@ constexpr std::string_view kRoleStatements = R"(
                    CASE WHEN NOT rolreplication THEN 'NO' END, rolconnlimit)
     FROM copied_role WHERE rolname = 'app' AND NOT rolsuper
   UNION ALL
-  -- Before PostgreSQL 16, a membership has neither of the last two options.
-  SELECT 2, format('GRANT %I TO %I WITH ADMIN %s, INHERIT %s, SET %s', (SELECT rolname FROM mapped_role WHERE oid = roleid), rolname,
-                   bool_or(admin_option)::text,
-                   bool_or(coalesce((to_jsonb(m) ->> 'inherit_option')::bool, rolinherit))::text,
-                   bool_or(coalesce((to_jsonb(m) ->> 'set_option')::bool, true))::text)
-    FROM pg_auth_members m JOIN copied_role ON member = copied_role.oid
-    WHERE roleid IN (SELECT oid FROM copied_role) OR pg_get_userbyid(roleid) ~ '^pg_'
-    GROUP BY roleid, rolname
+  -- REVOKE removes only the grants of its own role, and a grantor needs its own membership first. Before PostgreSQL 16,
+  -- a grantor can lack that, and a membership has neither of the last two options.
+  (WITH RECURSIVE membership AS (
+      SELECT roleid, member, rolname, admin_option, (SELECT oid FROM ordinary_grantor WHERE oid = grantor) AS grantor,
+        coalesce((to_jsonb(m) ->> 'inherit_option')::bool, rolinherit) AS inherit_option,
+        coalesce((to_jsonb(m) ->> 'set_option')::bool, true) AS set_option
+      FROM pg_auth_members m JOIN copied_role ON member = copied_role.oid
+      WHERE roleid IN (SELECT oid FROM copied_role) OR pg_get_userbyid(roleid) ~ '^pg_'),
+    administrator(role_id, id, depth) AS (
+      SELECT roleid, member, 1 FROM membership m WHERE admin_option AND NOT EXISTS (
+        SELECT FROM membership WHERE (roleid, member) = (m.roleid, m.grantor) AND admin_option AND member <> m.member)
+      UNION SELECT roleid, member, depth + 1 FROM administrator JOIN membership ON (roleid, grantor) = (role_id, id)
+        WHERE admin_option AND depth < 99)
+    SELECT 2 + coalesce(grantor_depth, 0) / 100.0,
+      format('GRANT %I TO %I WITH ADMIN %s, INHERIT %s, SET %s %s', (SELECT rolname FROM mapped_role WHERE oid = roleid),
+             rolname, bool_or(admin_option)::text, bool_or(inherit_option)::text, bool_or(set_option)::text, grantor_clause)
+    FROM membership m LEFT JOIN LATERAL (
+      SELECT min(depth), 'GRANTED BY ' || quote_ident(name) FROM administrator JOIN ordinary_grantor ON id = oid
+      WHERE (role_id, id) = (m.roleid, m.grantor) AND id <> m.member GROUP BY name) AS chain(grantor_depth, grantor_clause) ON true
+    GROUP BY roleid, rolname, grantor_depth, grantor_clause)
   UNION ALL
   -- A superuser's database stays with the default role, unless the source has its own use for that role.
   SELECT 3, format('ALTER DATABASE %I OWNER TO %I', $1::text, rolname)
@@ -88,9 +125,14 @@ constexpr std::string_view kRoleStatements = R"(
 constexpr std::string_view kDatabaseStatements = R"(
   SELECT 1, format('REVOKE ALL ON DATABASE %I FROM PUBLIC', $1::text) FROM source WHERE datacl IS NOT NULL
   UNION ALL
-  SELECT 2, format('GRANT %s ON DATABASE %I TO %s %s', privilege_type, $1::text,
-                   coalesce(quote_ident(rolname), 'PUBLIC'), CASE WHEN is_grantable THEN 'WITH GRANT OPTION' END)
-    FROM source, aclexplode(datacl) LEFT JOIN copied_role ON grantee = copied_role.oid
+  -- A grantor acts after it has its own grant option.
+  SELECT 2 + CASE WHEN name ISNULL THEN 0 WHEN is_grantable THEN ordinal / 1e6 ELSE 0.9 END,
+      format('SET LOCAL ROLE %s; GRANT %s ON DATABASE %I TO %s %s; RESET ROLE', coalesce(quote_ident(name), 'NONE'),
+             privilege_type, $1::text, coalesce(quote_ident(rolname), 'PUBLIC'),
+             CASE WHEN is_grantable THEN 'WITH GRANT OPTION' END)
+    FROM source CROSS JOIN aclexplode(datacl) WITH ORDINALITY AS item(grantor, grantee, privilege_type, is_grantable, ordinal)
+      LEFT JOIN copied_role ON grantee = copied_role.oid
+      LEFT JOIN ordinary_grantor ON grantor = ordinary_grantor.oid AND grantor <> datdba
     WHERE grantee = 0 OR rolname IS NOT NULL
   UNION ALL
   SELECT 2, format('COMMENT ON DATABASE %I IS %L', $1::text, shobj_description(oid, 'pg_database')) FROM source
@@ -120,10 +162,14 @@ constexpr std::string_view kInformationSchemaStatements = R"(
 
 /// Needs PostgreSQL 15. A parameter that PostgreSQL has since removed needs no privilege.
 constexpr std::string_view kParameterStatements = R"(
-  SELECT 1, format('BEGIN GRANT %s ON PARAMETER %I TO %s %s; EXCEPTION WHEN invalid_name OR undefined_object THEN END',
-                   privilege_type, parname, coalesce(quote_ident(rolname), 'PUBLIC'),
-                   CASE WHEN is_grantable THEN 'WITH GRANT OPTION' END)
-    FROM pg_parameter_acl, aclexplode(paracl) LEFT JOIN copied_role ON grantee = copied_role.oid
+  SELECT CASE WHEN name ISNULL THEN 0 WHEN is_grantable THEN ordinal / 1e6 ELSE 1 END,
+      format('BEGIN SET LOCAL ROLE %s; GRANT %s ON PARAMETER %I TO %s %s; RESET ROLE; '
+             'EXCEPTION WHEN invalid_name OR undefined_object THEN END', coalesce(quote_ident(name), 'NONE'),
+             privilege_type, parname, coalesce(quote_ident(rolname), 'PUBLIC'),
+             CASE WHEN is_grantable THEN 'WITH GRANT OPTION' END)
+    FROM pg_parameter_acl
+      CROSS JOIN aclexplode(paracl) WITH ORDINALITY AS item(grantor, grantee, privilege_type, is_grantable, ordinal)
+      LEFT JOIN copied_role ON grantee = copied_role.oid LEFT JOIN ordinary_grantor ON grantor = ordinary_grantor.oid
     WHERE (grantee = 0 OR NOT rolsuper))";
 
 /// Runs on the tenant, and gives the default role access to all imported data without making it a superuser.

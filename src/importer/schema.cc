@@ -86,6 +86,7 @@ StatusOr<Session> open_deparse_session(const SourceDatabase& source_database) {
 }
 
 Status SchemaComparison::compare_objects() {
+  RETURN_IF_ERROR(check_builtin_text_search(stream_.source_database, stream_.tenant_url));
   ASSIGN_OR_RETURN(const Session source, open_deparse_session(stream_.source_database));
   ASSIGN_OR_RETURN(const Session tenant, open_deparse_session(stream_.tenant_url));
   // The source may have revoked everything from its role since the import.

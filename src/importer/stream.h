@@ -21,7 +21,8 @@ inline constexpr std::string_view kBeginSnapshot = "BEGIN ISOLATION LEVEL REPEAT
 /// The tables, partitioned or not, that an import must follow, as rows of pg_class. A role that is no
 /// superuser cannot publish those of an extension that the server's provider owns.
 inline constexpr std::string_view kFollowedTables = R"(
-  SELECT c.* FROM pg_class c WHERE relkind IN ('r', 'p') AND oid >= 16384 AND relpersistence <> 't'
+  SELECT oid, relkind, reltype, relowner, relpersistence, relreplident, relrowsecurity, relforcerowsecurity
+  FROM pg_class c WHERE relkind IN ('r', 'p') AND oid >= 16384 AND relpersistence <> 't'
     AND relnamespace <> 'information_schema'::regnamespace AND (pg_has_role(relowner, 'USAGE') OR NOT EXISTS (
       SELECT FROM pg_depend WHERE (classid, objid, deptype) = (c.tableoid, c.oid, 'e'))))";
 /// A condition on a row of pg_class.

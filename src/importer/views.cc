@@ -29,7 +29,7 @@ constexpr const char* kUnpopulatedInputQuery = R"(
 constexpr const char* kRefreshOrderQuery = R"(,
   view AS (
     SELECT view_id, max(depth) AS depth, count(lanname) > 0 AS is_opaque FROM input
-      LEFT JOIN pg_proc p ON (p.tableoid, p.oid) = (catalog, id) AND prosqlbody IS NULL
+      LEFT JOIN pg_proc p ON (p.tableoid, p.oid) = (catalog, id) AND to_jsonb(p) ->> 'prosqlbody' IS NULL
       LEFT JOIN pg_language l ON prolang = l.oid AND lanname NOT IN ('c', 'internal')
     GROUP BY view_id)
   SELECT format('SET baton_import.views = %L; SET baton_import.opaque_views = %L',

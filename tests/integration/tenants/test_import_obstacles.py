@@ -1,0 +1,57 @@
+"""An import names before its copy what it could not carry over, and a check leaves nothing."""
+
+from support.imports import DepotImport, start_source
+from support.pgbench_tables import execute_on
+from support.waiting import wait_until
+
+CHANGED_SEARCH = """
+    ALTER TEXT SEARCH CONFIGURATION english ALTER MAPPING FOR word WITH simple;
+    ALTER TEXT SEARCH CONFIGURATION french DROP MAPPING FOR url;
+    ALTER TEXT SEARCH DICTIONARY german_stem (stopwords = english)"""
+CHANGED_NAMES = ["configuration english", "configuration french", "dictionary german_stem"]
+
+
+def test_changed_built_in_text_search_is_refused(shared_cluster):
+    with start_source(shared_cluster, is_version_15=True) as depot:
+        depot.run("import", "--follow")
+        execute_on(depot.url, CHANGED_SEARCH)
+        messages = [depot.get_refusal("cutover")]
+        execute_on(depot.get_tenant_url(), CHANGED_SEARCH)
+        depot.run("cutover", "--check")
+        shared_cluster.run("tenant", "delete", "depot", "--purge")
+        messages.append(depot.get_refusal("import", "--check"))
+
+        assert [[name for name in CHANGED_NAMES if name in message] for message in messages] == [CHANGED_NAMES] * 2
+
+
+def test_changes_that_would_stop_the_subscription_are_obstacles(shared_cluster):
+    with start_source(shared_cluster) as depot:
+        execute_on(
+            depot.url,
+            """CREATE ROLE auditor; CREATE DOMAIN weight AS int; CREATE TABLE parcel (id weight PRIMARY KEY);
+               ALTER TABLE parcel OWNER TO auditor; REVOKE DELETE ON parcel FROM auditor;
+               ALTER DOMAIN weight ADD CHECK (VALUE > 0) NOT VALID;
+               CREATE FUNCTION pg_catalog.get_rate() RETURNS int RETURN 1""",
+        )
+        message = depot.get_refusal("import", "--follow", "--check")
+
+        assert "GRANT DELETE ON public.parcel TO auditor" in message and "of domain public.weight" in message
+        assert "such as function get_rate(), are not copied" in message
+
+
+def test_unlogged_table_of_a_standby_is_an_obstacle(shared_cluster):
+    shared_cluster.create_tenant("origin", "--replicas=1", settings={"shared_buffers": "32MB"})
+    shared_cluster.query("CREATE UNLOGGED TABLE cart AS SELECT 1 AS id", name="origin")
+    url = shared_cluster.get_url("origin", admin=True, replica=True)
+    wait_until(lambda: execute_on(url, "SELECT 1 FROM pg_class WHERE relname = 'cart'"), "the replica's replay")
+
+    assert "the unlogged public.cart" in DepotImport(shared_cluster, url, url).get_refusal("import")
+
+
+def test_protection_begins_once_the_copy_is_complete(shared_cluster):
+    with start_source(shared_cluster) as depot:
+        depot.run("import", "--protect", "--check")
+        depot.run("import", "--protect")
+
+        assert "protected" in shared_cluster.run("tenant", "delete", "depot", check=False).stderr
+        shared_cluster.run("tenant", "set", "depot", "--no-protect")
