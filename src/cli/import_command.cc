@@ -154,7 +154,14 @@ struct Dump {
   std::filesystem::path directory;
   /// The tables of extensions whose rows it lacks.
   std::vector<std::string> filtered_tables;
+  bool is_schema_only = false;
 };
+
+Dump make_dump(const ImportOptions& options) {
+  return {.directory = std::filesystem::path(options.work_directory) /
+                       ("baton-import-" + encode_hex(generate_random_bytes(6))),
+          .is_schema_only = options.is_check_only};
+}
 
 /// Files with parts of a dump's table of contents.
 struct RestoreLists {
@@ -224,6 +231,7 @@ Status dump_source(const SourceDatabase& source_database, const std::string& sna
                                         "--quote-all-identifiers",
                                         "--exclude-extension=baton",
                                         "--file=" + dump.directory.string()};
+  if (dump.is_schema_only) arguments.emplace_back("--schema-only");
   if (!snapshot_name.empty()) arguments.push_back("--snapshot=" + snapshot_name);
   for (const std::string& name : dump.filtered_tables) arguments.push_back("--exclude-table-data=" + name);
   // The hash of an enum value depends on its OID. pg_dump does not look for one in an array, range or record.
@@ -293,6 +301,19 @@ Status restore_with_source_names(const ImportStream& stream, const SourceSetting
   return role_map.assign_tenant_names(session.get());
 }
 
+/// Restores the schema without rows, which shows what another version of PostgreSQL or of an extension
+/// refuses.
+Status try_schema(const ImportStream& stream, const ImportOptions& options, const RoleMap& role_map) {
+  ASSIGN_OR_RETURN(const SourceSettings settings,
+                   SourceSettings::read(stream.source_database, stream.tenant_url));
+  const Dump dump = make_dump(options);
+  const absl::Cleanup remove_dump = [&] { remove_tree(dump.directory).IgnoreError(); };
+  const std::string jobs = fmt::format("--jobs={}", options.job_count);
+  RETURN_IF_ERROR(dump_source(stream.source_database, /*snapshot_name=*/"", dump, jobs));
+  RETURN_IF_ERROR(restore_with_source_names(stream, settings, role_map, dump, jobs));
+  return try_refresh_without_rows(stream.source_database, stream.tenant_url, settings);
+}
+
 /// Creates the slot and the subscription of `stream` only with --follow.
 Status copy_database(const ImportStream& stream, const proto::TenantRecord& tenant,
                      const ImportOptions& options, const RoleMap& role_map, const RoleScripts& role_scripts) {
@@ -302,8 +323,7 @@ Status copy_database(const ImportStream& stream, const proto::TenantRecord& tena
                    run_query(source_database, "SELECT pg_size_pretty(pg_database_size(current_database()))"));
   fmt::print(stderr, "importing {} into tenant {}\n", size, options.name);
   ASSIGN_OR_RETURN(const SourceSettings settings, SourceSettings::read(source_database, url));
-  Dump dump{.directory = std::filesystem::path(options.work_directory) /
-                         ("baton-import-" + encode_hex(generate_random_bytes(6)))};
+  Dump dump = make_dump(options);
   const absl::Cleanup remove_dump = [&] { remove_tree(dump.directory).IgnoreError(); };
   const std::string jobs = fmt::format("--jobs={}", options.job_count);
   ASSIGN_OR_RETURN(const bool has_generated_values, has_generated_columns(source_database));
@@ -400,7 +420,7 @@ Status create_copy(ClusterClient& cluster, ImportStream& stream, const ImportOpt
     ASSIGN_OR_RETURN(stream.tenant_url, make_import_url(cluster, *tenant));
     ASSIGN_OR_RETURN(const RoleScripts role_scripts,
                      prepare_tenant(stream, tenant->name(), options, role_map, obstacles));
-    if (options.is_check_only) return OkStatus();
+    if (options.is_check_only) return try_schema(stream, options, role_map);
     may_have_slot = options.follows_source;
     return copy_database(stream, *tenant, options, role_map, role_scripts);
   });

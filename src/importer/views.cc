@@ -1,5 +1,7 @@
 #include "importer/views.h"
 
+#include <absl/strings/match.h>
+
 #include "importer/stream.h"
 
 namespace baton::importer {
@@ -131,6 +133,22 @@ Status refresh_materialized_views(const std::string& tenant_url, const SourceSet
                                 "cannot refresh the materialized views"));
   }
   return OkStatus();
+}
+
+Status try_refresh_without_rows(const SourceDatabase& source_database, const std::string& tenant_url,
+                                const SourceSettings& settings) {
+  ASSIGN_OR_RETURN(const std::string view_names, read_populated_views(source_database));
+  Status status = refresh_materialized_views(tenant_url, settings, view_names);
+  if (!absl::IsInvalidArgument(status)) return status;
+  if (absl::StrContains(status.message(), "does not exist")) {
+    return add_context(
+        status,
+        "since PostgreSQL 17, the functions of a materialized view need qualified names or SET search_path");
+  }
+  ASSIGN_OR_RETURN(const std::string input_name, run_query(source_database, R"(
+    SELECT relname FROM pg_class WHERE NOT relispopulated AND strpos($1, format('"%s" has not been populated', relname)) > 0)",
+                                                           {std::string(status.message())}));
+  return input_name.empty() ? OkStatus() : status;
 }
 
 }  // namespace baton::importer

@@ -18,4 +18,10 @@ Status clear_unpopulated_views(const SourceDatabase& source_database, const std:
 Status refresh_materialized_views(const std::string& tenant_url, const SourceSettings& settings,
                                   const std::string& view_names);
 
+/// Refreshes the views in a tenant whose tables are empty. Fails only for a cause that rows would not remove,
+/// and that no catalog records: a function's body names a missing object, or a view that is unpopulated in
+/// the source.
+Status try_refresh_without_rows(const SourceDatabase& source_database, const std::string& tenant_url,
+                                const SourceSettings& settings);
+
 }  // namespace baton::importer

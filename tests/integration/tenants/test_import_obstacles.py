@@ -1,5 +1,7 @@
 """An import names before its copy what it could not carry over, and a check leaves nothing."""
 
+import pytest
+
 from support.imports import DepotImport, start_source
 from support.pgbench_tables import execute_on
 from support.waiting import wait_until
@@ -55,3 +57,43 @@ def test_protection_begins_once_the_copy_is_complete(shared_cluster):
 
         assert "protected" in shared_cluster.run("tenant", "delete", "depot", check=False).stderr
         shared_cluster.run("tenant", "set", "depot", "--no-protect")
+
+
+@pytest.mark.parametrize(
+    "schema, expected_text",
+    [
+        (
+            "CREATE EXTENSION pg_stat_statements; GRANT EXECUTE ON FUNCTION pg_stat_statements_reset TO PUBLIC",
+            "pg_stat_statements_reset",
+        ),
+        (
+            """CREATE TABLE rate (id int); CREATE FUNCTION get_rate() RETURNS int LANGUAGE sql AS 'TABLE rate';
+               CREATE MATERIALIZED VIEW tax AS SELECT get_rate()""",
+            "need qualified names",
+        ),
+        (
+            """CREATE MATERIALIZED VIEW rate AS SELECT 1;
+               CREATE FUNCTION get_rate() RETURNS int LANGUAGE sql AS 'TABLE public.rate';
+               CREATE MATERIALIZED VIEW tax AS SELECT get_rate(); REFRESH MATERIALIZED VIEW rate WITH NO DATA""",
+            '"rate" has not been populated',
+        ),
+    ],
+    ids=["extension_version", "unqualified_name", "unpopulated_view"],
+)
+def test_check_finds_what_only_a_restore_shows(shared_cluster, schema, expected_text):
+    with start_source(shared_cluster, is_version_15=True) as depot:
+        execute_on(depot.url, schema)
+
+        assert expected_text in depot.get_refusal("import", "--check")
+        assert "depot" not in shared_cluster.run("tenant", "list").stdout
+
+
+def test_check_accepts_views_that_need_rows(shared_cluster):
+    with start_source(shared_cluster) as depot:
+        execute_on(
+            depot.url,
+            """CREATE TABLE parcel AS SELECT 1 AS id; CREATE MATERIALIZED VIEW share AS SELECT 1 / count(*) FROM parcel;
+               CREATE MATERIALIZED VIEW report AS TABLE share""",
+        )
+
+        assert "no obstacle" in depot.run("import", "--check")

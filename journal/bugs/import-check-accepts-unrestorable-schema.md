@@ -1,0 +1,27 @@
+# `import --check` accepted a schema that the tenant refuses
+
+## Found by
+
+Independent testers (models) of imports.
+
+## Symptom
+
+After `--check` had passed, the import failed on a grant on a function that an extension has since changed, and on a materialized view whose
+function names a table without its schema or reads an unpopulated view.
+
+## Cause
+
+The check read only the source's catalogs, which record neither.
+
+## Fix
+
+It restores the schema into its trial tenant and refreshes the views there. The tables are empty, so only a missing object and an
+unpopulated input count as errors. A call that only rows would reach is not tried, and an import without `--check` still fails late.
+
+## Cost
+
+`--check` takes as long as a dump and restore of the schema.
+
+## Test
+
+`test_check_finds_what_only_a_restore_shows` in `tests/integration/tenants/test_import_obstacles.py` failed with 0.2.0.
