@@ -1,9 +1,10 @@
 # Former addresses kept nodes apart
 
-**Found by** an independent tester (a model) of the log.
+**Found by** an independent tester (a model) of the log, and one of deployments.
 
 **Symptom.** After a keeper had moved, its peers polled the old address for all tenants, as long as a deleted tenant's log was sealed. And after
-etcd had returned to a copy from before the page servers moved, they stayed unreachable.
+etcd had returned to a copy from before the page servers moved, they stayed unreachable. A controller that had been unregistered while it was cut off could
+lead unseen, and ignored `backup stop`.
 
 **Cause.** A copy of an address replaced its source. A keeper stored one address for each peer, from the log that it had polled last, and no
 repair updates a sealed log. A node registered once for each process, and node records do not count in the check for an older etcd.
