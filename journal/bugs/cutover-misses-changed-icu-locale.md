@@ -18,6 +18,8 @@ The locale's column has another name before PostgreSQL 17, so it was not compare
 The locale is compared in the tenant's canonical form. The import copies those privileges, and the cutover compares them with those of
 `initdb`.
 
+The first version failed for a source that had dropped `information_schema`, as a second tester (a model) found.
+
 ## Cost
 
 None.

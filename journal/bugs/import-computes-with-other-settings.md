@@ -24,6 +24,15 @@ No value suits an index if roles have different ones, and no catalog says which 
 evaluate such indexes with each distinct set of values, and refuse a difference. They do so in the tenant, after the copy, because in the source
 a superuser would run other roles' functions.
 
+A second tester (a model) broke the first version of this fix:
+
+- It stored a custom parameter of the role of `--from` for all roles, which let them pass a row-level policy. Such a value, also from the
+  URL or `PGOPTIONS`, is now neither used nor stored.
+- The index check skipped a custom parameter that only another role sets, and a type without binary output.
+- `quote_all_identifiers` as a default broke the cutover's reading of the catalogs.
+- The arguments of `pg_restore` showed the values. They are now in its environment.
+- Still open: the database's defaults override a later `tenant set`. The import only says so.
+
 ## Cost
 
 Imported tenants have the defaults of the source's server. Each generated column is scanned in both databases. A value that another version or

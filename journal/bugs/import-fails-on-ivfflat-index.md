@@ -16,6 +16,8 @@ Such a build fails if it needs more than `maintenance_work_mem`.
 
 The import computes the need from the lists and dimensions, and raises the parameter for the restore of the indexes.
 
+The first version omitted the refresh of a materialized view with such an index, as a second tester (a model) found.
+
 ## Cost
 
 One job then builds all indexes, to bound the memory.

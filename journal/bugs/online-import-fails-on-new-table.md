@@ -17,6 +17,8 @@ A new partition made the import fail after its whole copy with "relation does no
 The subscription is created without a connection, and the import enters the copied tables into `pg_subscription_rel`. It then names the
 other tables and keeps the tenant, where the user adds them as any later one.
 
+The first version printed the warning of `connect = false` in every import, as a second tester (a model) found.
+
 ## Cost
 
 None.

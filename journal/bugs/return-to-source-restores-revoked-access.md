@@ -18,6 +18,9 @@ Only the forward cutover compared the catalogs. The map of roles that this needs
 `--reverse` copies the map into the comment of its publication, and `--back` runs the same comparison before and during its write block.
 For a publication of 0.2.0, `--back` takes `--map-role`.
 
+A second tester (a model) found that the first version refused every object that `app` had created, in a source without that role. `--back` now
+accepts any owner for those (`test_return_accepts_an_object_of_the_default_role`).
+
 ## Cost
 
 The pause includes a comparison of the catalogs; not measured.

@@ -184,7 +184,7 @@ Status copy_state_back(const ImportStream& import_stream, const ImportStream& st
   RETURN_IF_ERROR(check_no_subscriptions(stream.source_database));
   ASSIGN_OR_RETURN(const ChangeMonitor monitor, ChangeMonitor::create(stream, timeout));
   RETURN_IF_ERROR(check_all_data_is_published(stream));
-  RETURN_IF_ERROR(comparison.compare_objects());
+  RETURN_IF_ERROR(comparison.compare_objects(/*accepts_default_owner=*/true));
   RETURN_IF_ERROR(stream.wait_for_commits(deadline));
   RETURN_IF_ERROR(copy_sequences(stream, kIsNoExtensionMember));
   RETURN_IF_ERROR(refresh_views(stream, settings));
@@ -216,7 +216,7 @@ Status complete_source(const ImportStream& import_stream, const ImportStream& st
   SchemaComparison comparison(import_stream, std::move(reader), role_map, std::move(source_settings));
   RETURN_IF_ERROR(run_interruptibly([&] {
     RETURN_IF_ERROR(check_all_data_is_published(stream));
-    RETURN_IF_ERROR(comparison.compare_objects());
+    RETURN_IF_ERROR(comparison.compare_objects(/*accepts_default_owner=*/true));
     return stream.wait_until_current(Clock::now() + timeout);
   }));
   ASSIGN_OR_RETURN(const SourceSettings tenant_settings,

@@ -1,4 +1,5 @@
 #include <absl/cleanup/cleanup.h>
+#include <absl/strings/ascii.h>
 #include <absl/strings/match.h>
 #include <absl/strings/str_replace.h>
 #include <absl/strings/str_split.h>
@@ -58,11 +59,17 @@ constexpr const char* kLocaleQuery = R"(
     AND NOT (pg_encoding_to_char(encoding) = 'UTF8' AND datcollate ILIKE 'C.UTF%' AND datctype ILIKE 'C.UTF%'
              AND to_jsonb(d) @> '{"datlocprovider": "b", "datlocale": "C.UTF-8"}'))";
 
-/// Returns this process's environment, with `password` as PGPASSWORD.
-std::vector<std::string> make_password_environment(const std::string& password) {
-  std::vector<std::string> environment = {"PGPASSWORD=" + password};
-  for (char** entry = environ; *entry != nullptr; ++entry) {
-    if (!absl::StartsWith(*entry, "PGPASSWORD=")) environment.emplace_back(*entry);
+/// Returns this process's environment with the `parameters` that can hold secrets, and removes those. Other
+/// users can read a process's arguments, but not its environment.
+std::vector<std::string> move_secrets_to_environment(ConnectionParameters& parameters) {
+  std::vector<std::string> environment;
+  for (char** entry = environ; *entry != nullptr; ++entry) environment.emplace_back(*entry);
+  for (const std::string keyword : {"password", "options"}) {
+    const auto parameter = parameters.extract(keyword);
+    if (!parameter) continue;
+    const std::string prefix = "PG" + absl::AsciiStrToUpper(keyword) + "=";
+    std::erase_if(environment, [&](const std::string& entry) { return entry.starts_with(prefix); });
+    environment.push_back(prefix + parameter.mapped());
   }
   return environment;
 }
@@ -107,10 +114,7 @@ Status run_client_program(const std::string& program, std::vector<std::string> a
 Status run_with_progress(const std::string& program, const std::string& url,
                          std::vector<std::string> arguments) {
   ASSIGN_OR_RETURN(ConnectionParameters parameters, parse_connection_url(url));
-  // Other users can read a process's arguments, but not its environment.
-  std::optional<std::vector<std::string>> environment;
-  if (const auto password = parameters.extract("password"))
-    environment = make_password_environment(password.mapped());
+  const std::vector<std::string> environment = move_secrets_to_environment(parameters);
   arguments.insert(arguments.begin(),
                    {"--verbose", "--no-password", "--dbname=" + format_connection_string(parameters)});
   return run_client_program(program, std::move(arguments), environment);

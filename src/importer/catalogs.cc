@@ -62,7 +62,7 @@ constexpr std::string_view kPrivilegeQuery = R"(,
     SELECT a.*, is_dumped, coalesce(CASE WHEN NOT is_dumped THEN initprivs END, default_items || ARRAY(
         -- pg_init_privs omits information_schema, where initdb grants to PUBLIC on each object that has a list.
         SELECT makeaclitem(0, relowner, 'SELECT', false) FROM pg_class c
-          WHERE (c.tableoid, c.oid, 0, relnamespace) = (a.catalog, a.id, number, 'information_schema'::regnamespace)
+          WHERE (c.tableoid, c.oid, 0, relnamespace) = (a.catalog, a.id, number, to_regnamespace('information_schema'))
         UNION ALL SELECT makeaclitem(0, nspowner, 'USAGE', false) FROM pg_namespace n
           WHERE (n.tableoid, n.oid, nspname) = (a.catalog, a.id, 'information_schema'))) AS initial_items
     FROM access_list a LEFT JOIN omitted o ON (o.catalog, o.id) = (a.catalog, a.id)
@@ -173,6 +173,8 @@ StatusOr<CatalogReader> CatalogReader::create(const SourceDatabase& source_datab
   constexpr int kMaintainPrivilegeVersion = 170000;
   ASSIGN_OR_RETURN(const Session source, source_database.open_session());
   ASSIGN_OR_RETURN(const Session tenant, open_session(tenant_url));
+  // The names of types are compared with unquoted ones.
+  RETURN_IF_ERROR(run_statement(tenant.get(), "SET quote_all_identifiers = off").status());
   ASSIGN_OR_RETURN(const CatalogColumns catalogs, read_catalog_columns(source.get(), tenant.get()));
   CatalogReader reader;
   std::vector<std::string> object_queries;

@@ -150,7 +150,7 @@ constexpr std::string_view kDatabaseStatements = R"(
 /// A dump omits the privileges in information_schema, whose views depend on the version.
 constexpr std::string_view kInformationSchemaStatements = R"(
   SELECT step, format('BEGIN %s; EXCEPTION WHEN undefined_table THEN END', statement)
-  FROM (SELECT oid::regclass::text, relowner, relacl FROM pg_class WHERE relnamespace = 'information_schema'::regnamespace
+  FROM (SELECT oid::regclass::text, relowner, relacl FROM pg_class WHERE relnamespace = to_regnamespace('information_schema')
         UNION ALL SELECT 'SCHEMA information_schema', nspowner, nspacl FROM pg_namespace
           WHERE nspname = 'information_schema') AS object(name, owner, items), LATERAL (
     SELECT 1, format('REVOKE ALL ON %s FROM PUBLIC', name)

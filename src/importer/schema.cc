@@ -68,6 +68,20 @@ void erase_hidden_options(const SchemaObjects& source_objects, SchemaObjects& te
   }
 }
 
+/// Gives the objects of the tenant's default role the owners that they have in the source.
+void replace_default_owner(const SchemaObjects& source_objects, SchemaObjects& tenant_objects) {
+  const std::string default_owner = fmt::format("\"{}\"", kOwnerRole);
+  for (auto& [name, tenant_object] : tenant_objects) {
+    const auto entry = source_objects.find(name);
+    if (entry == source_objects.end()) continue;
+    for (auto& [property, value] : tenant_object.properties) {
+      if (property.ends_with("owner") && value == default_owner &&
+          entry->second.properties.contains(property))
+        value = entry->second.properties.at(property);
+    }
+  }
+}
+
 StatusOr<Session> apply_deparse_settings(StatusOr<Session> session) {
   RETURN_IF_ERROR(session.status());
   RETURN_IF_ERROR(
@@ -85,7 +99,7 @@ StatusOr<Session> open_deparse_session(const SourceDatabase& source_database) {
   return apply_deparse_settings(source_database.open_session(kDumpApplicationName));
 }
 
-Status SchemaComparison::compare_objects() {
+Status SchemaComparison::compare_objects(bool accepts_default_owner) {
   RETURN_IF_ERROR(check_builtin_text_search(stream_.source_database, stream_.tenant_url));
   ASSIGN_OR_RETURN(const Session source, open_deparse_session(stream_.source_database));
   ASSIGN_OR_RETURN(const Session tenant, open_deparse_session(stream_.tenant_url));
@@ -101,6 +115,8 @@ Status SchemaComparison::compare_objects() {
   ASSIGN_OR_RETURN(const SchemaObjects source_objects, source_result.get());
   ASSIGN_OR_RETURN(const bool is_superuser, stream_.source_database.has_superuser());
   if (!is_superuser) erase_hidden_options(source_objects, tenant_objects);
+  if (accepts_default_owner && !filter.ignored_role.empty())
+    replace_default_owner(source_objects, tenant_objects);
 
   std::vector<std::string> differences;
   for (const auto& [name, source_object] : source_objects) {
@@ -124,7 +140,7 @@ Status SchemaComparison::check_schemas() {
   obstacles.add_copy_obstacles(stream_.source_database, role_map_);
   obstacles.add_follow_obstacles(stream_.source_database);
   RETURN_IF_ERROR(obstacles.get_status());
-  RETURN_IF_ERROR(compare_objects());
+  RETURN_IF_ERROR(compare_objects(/*accepts_default_owner=*/false));
   RETURN_IF_ERROR(check_published_tables(stream_));
   ASSIGN_OR_RETURN(const std::string version, read_publication_version(stream_));
   // The checksums since the previous call do not cover what the publication omitted after them.

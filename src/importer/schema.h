@@ -28,8 +28,9 @@ class SchemaComparison {
         role_map_(std::move(role_map)),
         settings_(std::move(settings)) {}
 
-  /// Fails, naming the differences.
-  Status compare_objects();
+  /// Fails, naming the differences. With `accepts_default_owner`, an object of the tenant's default role can
+  /// have any owner in a source that lacks this role.
+  Status compare_objects(bool accepts_default_owner);
   /// Also fails if the import's subscription could miss a change.
   Status check_schemas();
 

@@ -9,7 +9,7 @@ namespace {
 constexpr std::string_view kStopRecording = R"(
   BEGIN;
   DO $$ DECLARE setting text; BEGIN
-    FOREACH setting IN ARRAY ARRAY['{}', 'log_min_messages=panic', 'pgaudit.log=none'] LOOP
+    FOREACH setting IN ARRAY ARRAY['{}', 'log_min_messages=panic', 'client_min_messages=error', 'pgaudit.log=none'] LOOP
       BEGIN
         PERFORM set_config(split_part(setting, '=', 1), split_part(setting, '=', 2), true);
       EXCEPTION WHEN insufficient_privilege OR undefined_object THEN END;

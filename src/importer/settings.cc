@@ -1,6 +1,8 @@
 #include "importer/settings.h"
 
 #include <absl/strings/ascii.h>
+#include <absl/strings/match.h>
+#include <absl/strings/str_replace.h>
 
 #include <algorithm>
 #include <nlohmann/json.hpp>
@@ -36,6 +38,9 @@ constexpr const char* kSourceValueQuery = R"(
       WHERE rolname = session_user AND datname = current_database() AND lower(split_part(entry, '=', 1)) = $1)
   FROM (SELECT) AS one_row LEFT JOIN pg_settings ON lower(name) = $1::text)";
 
+constexpr std::array kRoleDefaultParameters = {"timezone", "datestyle", "intervalstyle",
+                                               "default_text_search_config"};
+
 /// These change how check_indexes would parse an index's expression.
 constexpr std::array kParserParameters = {"array_nulls", "xmloption", "standard_conforming_strings",
                                           "backslash_quote", "transform_null_equals"};
@@ -48,13 +53,13 @@ constexpr std::string_view kDependentIndexes = R"(
     AND (tree ~ 'COERCEVIAIO' OR EXISTS (
       SELECT FROM regexp_matches(tree, ':(?:op)?funcid ([0-9]+)', 'g') AS match WHERE (match)[1]::oid >= 16384)))";
 
-/// Returns each one's name, and a query that hashes its entries in a form that no setting affects.
+/// Returns each one's name, and two queries that hash its entries: in their binary form, which no setting
+/// affects, and as text, because some types have no other.
 constexpr std::string_view kIndexDigestsQuery = R"(
-  SELECT indexrelid::regclass, format(
-    'SELECT sum((''x'' || left(md5(record_send(ROW(%s))), 15))::bit(60)::bigint) FROM ONLY %s WHERE %s',
-    concat_ws(', ', 'ctid', pg_get_expr(indexprs, indrelid)), indrelid::regclass,
-    coalesce(pg_get_expr(indpred, indrelid), 'true'))
-  FROM ({}) AS dependent)";
+  SELECT indexrelid::regclass, format(pattern, format('record_send(%s)', entry), rows), format(pattern, entry || '::text', rows)
+  FROM ({}) AS dependent, concat('SELECT sum((''x'' || left(md5(%s), 15))::bit(60)::bigint) FROM %s') AS pattern,
+    format('ROW(%s)', concat_ws(', ', 'ctid', pg_get_expr(indexprs, indrelid))) AS entry,
+    format('ONLY %s WHERE %s', indrelid::regclass, coalesce(pg_get_expr(indpred, indrelid), 'true')) AS source(rows))";
 
 /// $1 and $2 are JSON objects with the source's values and the tenant's defaults. Returns each distinct
 /// deviation from the former that a session gets, whose it is, and its parameters.
@@ -63,7 +68,7 @@ constexpr const char* kDeviationsQuery = R"(
     SELECT setrole, setdatabase <> 0, lower(split_part(entry, '=', 1)), substr(entry, strpos(entry, '=') + 1)
     FROM pg_db_role_setting JOIN pg_database d ON setdatabase IN (0, d.oid), unnest(setconfig) AS entry
     WHERE datname = current_database())
-  SELECT deviation, min(description), min(names)
+  SELECT * FROM (SELECT deviation, min(description), names, row_number() OVER (PARTITION BY names) AS ordinal
   FROM (SELECT 0::oid, 'the database' UNION ALL SELECT oid, 'the role ' || rolname FROM pg_roles
         WHERE (rolcanlogin OR rolname = 'app') AND oid IN (SELECT role_id FROM stored)) AS scope(id, description),
     LATERAL (
@@ -71,13 +76,15 @@ constexpr const char* kDeviationsQuery = R"(
         coalesce((SELECT s.value FROM stored s WHERE name = key AND role_id IN (0, id)
                   ORDER BY role_id DESC, is_of_database DESC LIMIT 1), $2::jsonb ->> key) AS effective_value
       WHERE effective_value <> source.value) AS settings(deviation, names)
-  WHERE deviation NOTNULL GROUP BY deviation)";
+  WHERE deviation NOTNULL GROUP BY deviation, names) AS deviations
+  -- Each of thousands of roles can have its own value of a custom parameter.
+  WHERE ordinal <= 10 OR names ~ '(^| )[a-z_]+(,|$)')";
 
 /// Like a login, this skips an invalid value.
 constexpr const char* kApplySettings = R"(
   DO $$ DECLARE setting record; BEGIN
     FOR setting IN SELECT * FROM jsonb_each_text(current_setting('baton_import.settings')::jsonb) LOOP
-      BEGIN PERFORM set_config(setting.key, setting.value, false); EXCEPTION WHEN data_exception THEN END;
+      BEGIN PERFORM set_config(setting.key, setting.value, false); EXCEPTION WHEN OTHERS THEN END;
     END LOOP;
   END $$)";
 
@@ -141,11 +148,14 @@ StatusOr<std::vector<std::string>> compute_index_digests(const std::string& tena
   RETURN_IF_ERROR(run_statement(tenant.get(), kApplySettings).status());
   std::vector<std::string> digests;
   for (int row = 0; row < PQntuples(indexes); ++row) {
-    RETURN_IF_ERROR(begin_snapshot(tenant.get(), snapshot_name));
-    const StatusOr<std::string> digest = run_query(tenant.get(), PQgetvalue(indexes, row, 1));
-    if (!absl::IsInvalidArgument(digest.status())) RETURN_IF_ERROR(digest.status());
+    StatusOr<std::string> digest;
+    for (int column = 1; column < PQnfields(indexes) && !digest.ok(); ++column) {
+      RETURN_IF_ERROR(begin_snapshot(tenant.get(), snapshot_name));
+      digest = run_query(tenant.get(), PQgetvalue(indexes, row, column));
+      if (!absl::IsInvalidArgument(digest.status())) RETURN_IF_ERROR(digest.status());
+      RETURN_IF_ERROR(run_statement(tenant.get(), "ROLLBACK").status());
+    }
     digests.push_back(digest.ok() ? *digest : std::string(digest.status().message()));
-    RETURN_IF_ERROR(run_statement(tenant.get(), "ROLLBACK").status());
   }
   return digests;
 }
@@ -170,6 +180,9 @@ StatusOr<SourceSettings> SourceSettings::read(const SourceDatabase& source_datab
                             "OR EXISTS ({})",
                             kDependentIndexes)));
   result.has_dependent_results_ = has_function_columns || has_views_or_indexes == "t";
+  // Includes PGOPTIONS and a service file. The server reads a hyphen in a name as an underscore.
+  const std::string client_options =
+      absl::StrReplaceAll(absl::AsciiStrToLower(PQoptions(source.get())), {{"-", "_"}});
   for (const std::string& name : names) {
     const bool is_custom = name.find('.') != std::string::npos;
     const StatusOr<QueryResult> row = run_statement(source.get(), kSourceValueQuery, {name});
@@ -185,7 +198,15 @@ StatusOr<SourceSettings> SourceSettings::read(const SourceDatabase& source_datab
                     .value = PQgetvalue(row->get(), 0, 0),
                     .tenant_value = *tenant_value,
                     .is_of_role = *PQgetvalue(row->get(), 0, 1) == 't'};
-    if (setting.value.empty()) continue;
+    if (is_custom &&
+        (setting.value.empty() || setting.is_of_role || absl::StrContains(client_options, name))) {
+      result.settings_.push_back({.name = name,
+                                  .value = *tenant_value,
+                                  .tenant_value = *tenant_value,
+                                  .is_of_role = setting.is_of_role,
+                                  .is_copied = false});
+      continue;
+    }
     ASSIGN_OR_RETURN(setting.is_available, translate_value(source.get(), tenant.get(), name, setting.value));
     if (!setting.value.empty() && (setting.is_available || !is_custom))
       result.settings_.push_back(std::move(setting));
@@ -246,7 +267,7 @@ std::string SourceSettings::make_restore_options() const {
 
 Status SourceSettings::apply_to_session(PGconn* tenant) const {
   for (const Setting& setting : settings_) {
-    if (!setting.is_available) continue;
+    if (!setting.is_available || !setting.is_copied) continue;
     RETURN_IF_ERROR(
         run_statement(tenant,
                       "SELECT set_config($1, $2, false) WHERE current_setting($1, true) IS DISTINCT FROM $2",
@@ -260,21 +281,29 @@ Status SourceSettings::store_defaults(const std::string& tenant_url, bool includ
                                       const std::function<bool(const std::string&)>& is_excluded) const {
   ASSIGN_OR_RETURN(const Session tenant, open_session(tenant_url));
   for (const Setting& setting : list_differences()) {
-    if (is_excluded(setting.name) || (setting.is_of_role && !includes_role_values)) continue;
+    const bool is_included =
+        includes_role_values && std::ranges::count(kRoleDefaultParameters, setting.name) > 0;
+    if (is_excluded(setting.name) || (setting.is_of_role && !is_included)) continue;
     ASSIGN_OR_RETURN(const std::string statement, run_query(tenant.get(), R"(
       SELECT format('ALTER DATABASE %I SET %I = %L', datname, $1::text, $2::text) FROM pg_database d
       WHERE datname = current_database() AND NOT EXISTS (
         SELECT FROM pg_db_role_setting, unnest(setconfig) AS entry
         WHERE setdatabase IN (0, d.oid) AND setrole = 0 AND lower(split_part(entry, '=', 1)) = $1))",
                                                             {setting.name, setting.value}));
-    if (!statement.empty()) RETURN_IF_ERROR(run_statement(tenant.get(), statement).status());
+    if (statement.empty()) continue;
+    RETURN_IF_ERROR(run_statement(tenant.get(), statement).status());
+    fmt::print(stderr,
+               "note: the tenant's database has the source's {0}; tenant set changes it only after ALTER "
+               "DATABASE ... RESET {0}\n",
+               setting.name);
   }
   return OkStatus();
 }
 
 bool SourceSettings::is_inherited(const std::string& name, const std::string& value) const {
   return std::ranges::any_of(settings_, [&](const Setting& setting) {
-    return setting.name == name && (setting.value == value || setting.is_of_role || !setting.is_available);
+    return setting.name == name && setting.is_copied &&
+           (setting.value == value || setting.is_of_role || !setting.is_available);
   });
 }
 

@@ -29,7 +29,8 @@ class SourceSettings {
   [[nodiscard]] std::string make_restore_options() const;
   [[nodiscard]] Status apply_to_session(PGconn* tenant) const;
   /// Makes the values defaults of the tenant's database, unless that has its own or `is_excluded` for the
-  /// parameter's name. Those that only the role of --from has need `includes_role_values`.
+  /// parameter's name. Of those that only the role of --from has, `includes_role_values` adds the time zone,
+  /// the date and interval styles and the text search configuration.
   [[nodiscard]] Status store_defaults(const std::string& tenant_url, bool includes_role_values,
                                       const std::function<bool(const std::string&)>& is_excluded) const;
   /// Returns whether store_defaults can have stored `value`.
@@ -45,6 +46,9 @@ class SourceSettings {
     std::string tenant_value;
     bool is_of_role = false;
     bool is_available = true;
+    /// False for a custom parameter that the source lacks, or that only the sessions of --from have. It can
+    /// grant access, so `value` is then the tenant's.
+    bool is_copied = true;
   };
 
   [[nodiscard]] std::vector<Setting> list_differences() const;

@@ -23,7 +23,8 @@ inline constexpr std::string_view kBeginSnapshot = "BEGIN ISOLATION LEVEL REPEAT
 inline constexpr std::string_view kFollowedTables = R"(
   SELECT oid, relkind, reltype, relowner, relpersistence, relreplident, relrowsecurity, relforcerowsecurity
   FROM pg_class c WHERE relkind IN ('r', 'p') AND oid >= 16384 AND relpersistence <> 't'
-    AND relnamespace <> 'information_schema'::regnamespace AND (pg_has_role(relowner, 'USAGE') OR NOT EXISTS (
+    AND relnamespace IS DISTINCT FROM to_regnamespace('information_schema')
+    AND (pg_has_role(relowner, 'USAGE') OR NOT EXISTS (
       SELECT FROM pg_depend WHERE (classid, objid, deptype) = (c.tableoid, c.oid, 'e'))))";
 /// A condition on a row of pg_class.
 inline constexpr std::string_view kIsNoExtensionMember =

@@ -2,6 +2,7 @@
 
 #include <absl/strings/match.h>
 
+#include "importer/extensions.h"
 #include "importer/stream.h"
 
 namespace baton::importer {
@@ -126,6 +127,9 @@ Status refresh_materialized_views(const std::string& tenant_url, const SourceSet
   if (view_names == "{}") return OkStatus();
   ASSIGN_OR_RETURN(const Session session, open_refresh_session(tenant_url));
   RETURN_IF_ERROR(settings.apply_to_session(session.get()));
+  ASSIGN_OR_RETURN(const std::string memory, find_index_build_memory(SourceDatabase(tenant_url), tenant_url));
+  if (!memory.empty())
+    RETURN_IF_ERROR(run_statement(session.get(), "SET maintenance_work_mem = " + memory).status());
   ASSIGN_OR_RETURN(const std::string order,
                    run_query(session.get(), std::string(kInputClause) + kRefreshOrderQuery, {view_names}));
   for (const char* statement : {order.c_str(), kRefreshStatement, kConvergeStatement}) {

@@ -44,7 +44,9 @@ def test_ivfflat_index_gets_the_memory_that_it_needs(shared_cluster):
             depot.url,
             """CREATE EXTENSION vector; CREATE TABLE item (embedding vector(1536));
                INSERT INTO item SELECT array_fill(id, '{1536}') FROM generate_series(1, 20) AS id;
-               SET maintenance_work_mem = '1GB'; CREATE INDEX ON item USING ivfflat (embedding) WITH (lists = 300)""",
+               SET maintenance_work_mem = '1GB'; CREATE INDEX ON item USING ivfflat (embedding) WITH (lists = 300);
+               CREATE MATERIALIZED VIEW item_copy AS TABLE item;
+               CREATE INDEX ON item_copy USING ivfflat (embedding) WITH (lists = 300)""",
         )
         depot.run("import", "--set=maintenance_work_mem=64MB")
 

@@ -147,3 +147,52 @@ def test_rows_of_extensions_precede_those_that_need_them(shared_cluster):
             depot.run("import", f"--jobs={job_count}")
             assert execute_on(depot.get_tenant_url(), query) == execute_on(depot.url, query)
             shared_cluster.run("tenant", "delete", "depot", "--purge")
+
+
+@pytest.mark.parametrize("scope", ["role", "url"])
+def test_custom_setting_of_the_importing_role_reaches_no_other_role(shared_cluster, scope):
+    with start_source(shared_cluster) as depot:
+        execute_on(
+            depot.url,
+            """CREATE FUNCTION is_admin() RETURNS bool RETURN current_setting('app.is_admin', true) = 'on';
+               CREATE FUNCTION get_key(int) RETURNS int IMMUTABLE RETURN $1;
+               CREATE TABLE street (id int PRIMARY KEY, key int GENERATED ALWAYS AS (get_key(id)) STORED)""",
+        )
+        if scope == "role":
+            execute_on(depot.url, "ALTER ROLE postgres SET app.is_admin = 'on'")
+        else:
+            depot.url = make_conninfo(depot.url, options="--app.is-admin=on")
+        assert "WARNING" not in depot.run("import", "--follow")
+        assert execute_on(shared_cluster.get_url("depot"), "SELECT is_admin()") == [(None,)]
+
+        execute_on(depot.get_tenant_url(), "ALTER DATABASE depot SET app.is_admin = 'on'")
+        assert "only the tenant has setting app.is_admin" in depot.get_refusal("cutover")
+
+
+@pytest.mark.parametrize(
+    "setting, result_type, expression",
+    [
+        ("app.region = 'jp'", "text", "concat(current_setting('app.region', true), $1::date)"),
+        ("timezone = 'Asia/Tokyo'", "seg", "extract(day FROM $1)::text::seg"),
+    ],
+    ids=["parameter_without_default", "type_without_binary_output"],
+)
+def test_index_is_checked_with_each_setting_of_a_role(shared_cluster, setting, result_type, expression):
+    with start_source(shared_cluster) as depot:
+        execute_on(
+            depot.url,
+            f"""CREATE EXTENSION seg; CREATE ROLE clerk LOGIN; ALTER ROLE clerk SET {setting};
+                CREATE FUNCTION get_key(timestamptz) RETURNS {result_type} IMMUTABLE RETURN {expression};
+                CREATE TABLE scan AS SELECT timestamptz '2020-01-01 20:00Z' AS at;
+                CREATE INDEX ON scan (get_key(at))""",
+        )
+
+        assert "other entries with the settings of the role clerk" in depot.get_refusal("import")
+
+
+def test_source_that_quotes_all_identifiers_and_lacks_information_schema(shared_cluster):
+    with start_source(shared_cluster, quote_all_identifiers="on") as depot:
+        execute_on(depot.url, "DROP SCHEMA information_schema CASCADE; CREATE TABLE parcel (id int PRIMARY KEY)")
+        depot.run("import", "--follow")
+
+        assert "has all data" in depot.run("cutover")

@@ -126,3 +126,13 @@ def test_statements_of_the_manual_end_the_reverse_subscription(shared_cluster):
             "SELECT slot_name FROM pg_replication_slots UNION SELECT rolname FROM pg_roles WHERE rolname ~ 'reverse'"
         )
         assert execute_on(url, query) == []
+
+
+def test_return_accepts_an_object_of_the_default_role(shared_cluster):
+    with start_source(shared_cluster) as depot:
+        depot.run("import", "--follow")
+        depot.cut_over_and_reopen_source()
+        for url in (shared_cluster.get_url("depot"), depot.url):
+            execute_on(url, "CREATE VIEW rate AS SELECT 1; GRANT SELECT ON rate TO PUBLIC")
+
+        assert "has all data" in depot.run("cutover", "--back")
