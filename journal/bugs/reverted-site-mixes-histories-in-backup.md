@@ -12,8 +12,15 @@ KiB of WAL that both have are equal. It drops a tenant only with a record or a t
 
 **Rejected.** Terms would be exact, but existing copies have none.
 
+**Failed attempt.** An independent tester (a model) showed that the first fix still lost commits. It verified each timeline alone, so a restore or
+an undeletion made the other history the copy's last one. And its refusal ended when the retention deleted the compared WAL. A run now verifies
+the former timelines too, takes a replaced timeline's sealed end as certain unless it has lost a node, and stores each divergence in the bucket.
+
+**Remainder.** If the first run after the return to a snapshot comes only after the retention, it has nothing to compare and replaces the copy.
+
 **Cost.** At its start, a run reads each batch's header and up to eight parts per timeline from each bucket; not measured. The comparison is
 made once per run.
 
 **Test.** `test_site_that_has_returned_to_a_snapshot_keeps_the_copies_of_its_later_commits` in
 `tests/integration/operations/test_replaced_copies.py`. It fails on 0.2.0.
+`test_diverged_copy_outlasts_the_timeline_and_the_wal_that_show_the_divergence` covers the second fix.

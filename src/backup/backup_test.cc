@@ -116,7 +116,8 @@ RC_GTEST_PROP(BackupTest, ComparisonFindsAForkWhereverThePartsEnd, ()) {
   const CopiedWal copied{bucket, kTimeline, (*list_last_chunks(bucket, kComparedPartCount))[kTimeline.value]};
   const uint64_t common_lsn = std::min(copied_lsn, own_lsn);
   RC_ASSERT(copied.find_end(Lsn())->value == copied_lsn);
-  RC_ASSERT(*copied.matches_wal(own_objects, Lsn(common_lsn)) == (fork_lsn >= common_lsn));
+  RC_ASSERT(*copied.compare_wal(own_objects, Lsn(common_lsn)) ==
+            (fork_lsn >= common_lsn ? WalComparison::kEqual : WalComparison::kDifferent));
 }
 
 TEST(BackupTest, CopyThatIsNotFinalKeepsTheTailOfItsSealedLog) {

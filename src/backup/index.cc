@@ -75,14 +75,15 @@ Status check_is_restored(const Bucket& bucket, const proto::BackupIndex& index, 
     return last != last_records.end() && is_being_adopted(last->second);
   });
   const std::set<uint64_t> known_timelines = list_known_timelines(records);
-  // After a site recovery, the restored history of a deleted tenant can expire before the first backup.
+  // After a site recovery, a restored tenant or history can expire before the first backup.
   const bool is_site_recovery = std::ranges::any_of(index.entries(), [&](const proto::BackupEntry& entry) {
-    return !entry.record().has_history_end() && known_timelines.contains(entry.record().timeline());
+    const TenantRecord& record = entry.record();
+    return !record.has_history_end() && (known_timelines.contains(record.timeline()) || is_expired(record));
   });
   ASSIGN_OR_RETURN(const WalTails tails, read_wal_tails(bucket, index));
   for (const proto::BackupEntry& entry : list_unrestored_entries(index, tails, records)) {
     const TenantRecord& record = entry.record();
-    if (record.has_history_end() && is_site_recovery && is_expired(record)) continue;
+    if (is_site_recovery && is_expired(record)) continue;
     return make_error(
         StatusCode::kFailedPrecondition,
         "the bucket has the backup of another cluster, with {}tenant {:?}: restore it first, use "

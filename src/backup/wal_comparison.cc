@@ -1,5 +1,7 @@
 #include "backup/wal_comparison.h"
 
+#include <absl/strings/numbers.h>
+
 #include <ranges>
 
 #include "log_client/wal_archive.h"
@@ -11,6 +13,7 @@ using log_client::WalArchive;
 
 constexpr uint64_t kComparedBytes = 64 * kKiB;
 constexpr size_t kListingPageCount = 1000;
+constexpr std::string_view kDivergencePrefix = "diverged/";
 
 /// What one bucket has of the WAL from `start_lsn` to `end_lsn`.
 struct WalSample {
@@ -40,6 +43,11 @@ struct WalSample {
     return OkStatus();
   }
 
+  [[nodiscard]] bool has_last_byte() const {
+    return std::ranges::any_of(parts,
+                               [&](const auto& part) { return part.first + part.second.size() == end_lsn; });
+  }
+
   Lsn start_lsn;
   Lsn end_lsn;
   /// Each with its start.
@@ -61,20 +69,35 @@ StatusOr<Lsn> CopiedWal::find_end(Lsn min_lsn) const {
                   chunks.empty() ? min_lsn : chunks.rbegin()->first);
 }
 
-StatusOr<bool> CopiedWal::matches_wal(const StorePtr& own_objects, Lsn end_lsn) const {
+StatusOr<WalComparison> CopiedWal::compare_wal(const StorePtr& own_objects, Lsn end_lsn) const {
   WalSample own{.start_lsn = Lsn(end_lsn.value - std::min(end_lsn.value, kComparedBytes)),
                 .end_lsn = end_lsn};
   WalSample copied = own;
   RETURN_IF_ERROR(copied.add_chunks(bucket, chunks));
   RETURN_IF_ERROR(copied.add_segments(WalArchive(bucket.objects, timeline)));
-  if (copied.parts.empty()) return true;
+  if (copied.parts.empty()) return WalComparison::kUnknown;
   RETURN_IF_ERROR(own.add_segments(WalArchive(own_objects, timeline)));
   for (const auto& [lsn, wal] : copied.parts) {
     for (const auto& [own_lsn, own_wal] : own.parts) {
-      if (!is_overlap_equal(lsn, wal, own_lsn, own_wal)) return false;
+      if (!is_overlap_equal(lsn, wal, own_lsn, own_wal)) return WalComparison::kDifferent;
     }
   }
-  return true;
+  return copied.has_last_byte() && own.has_last_byte() ? WalComparison::kEqual : WalComparison::kUnknown;
+}
+
+StatusOr<std::set<uint64_t>> list_diverged_timelines(const Bucket& bucket) {
+  ASSIGN_OR_RETURN(const auto markers, bucket.root->list(std::string(kDivergencePrefix)));
+  std::set<uint64_t> timelines;
+  for (const object_store::ObjectInfo& marker : markers) {
+    if (uint64_t timeline = 0; absl::SimpleHexAtoi(marker.key.substr(kDivergencePrefix.size()), &timeline))
+      timelines.insert(timeline);
+  }
+  return timelines;
+}
+
+Status set_divergence_marker(const Bucket& bucket, uint64_t timeline, bool is_diverged) {
+  const std::string key = fmt::format("{}{:016x}", kDivergencePrefix, timeline);
+  return is_diverged ? bucket.root->put(key, "diverged") : bucket.root->remove({key});
 }
 
 }  // namespace baton::backup

@@ -9,6 +9,8 @@
 #include "controller/backup/concurrency.h"
 #include "controller/backup/restoration.h"
 #include "controller/backup/tenant_holds.h"
+#include "controller/operation/state_machine.h"
+#include "controller/tenant/archive_assessment.h"
 #include "controller/tenant/retention.h"
 #include "controller/tenant/tenant_flush.h"
 #include "controller/tenant/timeline_archival.h"
@@ -39,6 +41,19 @@ bool has_retention_ended(const TenantRecord& record) {
 bool is_kept_by_hold(TenantRecord record) {
   if (!record.has_history_end() || has_retention_ended(record)) return false;
   record.clear_retained_until_us();
+  return has_retention_ended(record);
+}
+
+/// Returns whether a cluster that restores `record` of the index would have let it expire by now. A
+/// restoration keeps no hold. An active record counts only if the cluster has had it, and has purged it.
+bool has_expired_after_restoration(TenantRecord record, bool is_purged) {
+  record.clear_retained_until_us();
+  if (!record.has_history_end()) {
+    if (!is_purged || !is_expired(record, get_unix_time_us())) return false;
+    record.set_state(TenantRecord::DELETING);
+    record.mutable_history_end()->set_time_us(record.expires_at_us());
+    if (record.is_expiry_unprivileged()) record.set_min_retention_seconds(kDestructionDelay / 1s);
+  }
   return has_retention_ended(record);
 }
 
@@ -76,12 +91,18 @@ Task<StatusOr<std::shared_ptr<BackupRun>>> BackupRun::begin(Cluster* cluster, pr
   for (const uint64_t timeline : held_timelines) run->renewal_times_[timeline] = Clock::now();
   CO_RETURN_IF_ERROR(co_await run->refresh_records());
   const uint64_t catalog_id = cluster->node.catalog->get_header().catalog_id();
+  const std::set<uint64_t> present_timelines = backup::list_known_timelines(run->all_records_);
+  const auto has_expired = [&](const TenantRecord& record) {
+    return has_expired_after_restoration(record, run->known_timelines_.contains(record.timeline()) &&
+                                                     !present_timelines.contains(record.timeline()));
+  };
   CO_RETURN_IF_ERROR(co_await call_bucket([&] {
     StatusOr<backup::IndexWriter> writer = absl::AbortedError("");
     for (int attempt = 0; attempt < kMaxOpenAttemptCount && absl::IsAborted(writer.status()); ++attempt)
-      writer = backup::IndexWriter::open(run->bucket_, catalog_id, run->all_records_, has_retention_ended);
+      writer = backup::IndexWriter::open(run->bucket_, catalog_id, run->all_records_, has_expired);
     ASSIGN_OR_RETURN(run->writer_, std::move(writer));
     ASSIGN_OR_RETURN(run->last_chunks_, backup::list_last_chunks(run->bucket_, backup::kComparedPartCount));
+    ASSIGN_OR_RETURN(run->diverged_timelines_, backup::list_diverged_timelines(run->bucket_));
     return OkStatus();
   }));
   run->adopt_committed_index();
@@ -127,6 +148,7 @@ Task<Status> BackupRun::verify_history(uint64_t timeline) {
   const TenantRecord record = records_.at(timeline);
   CO_RETURN_IF_ERROR(backup::check_is_not_being_adopted(record));
   CO_RETURN_IF_ERROR(check_last_timeline(record));
+  CO_RETURN_IF_ERROR(co_await check_former_timelines(record));
   CO_RETURN_IF_ERROR(co_await compare_wal(record));
   if (!records_.contains(timeline) || !verified_timelines_.insert(timeline).second) co_return OkStatus();
   last_chunks_.erase(timeline);
@@ -147,6 +169,45 @@ Status BackupRun::check_last_timeline(const TenantRecord& record) const {
   return make_divergence_error(record, fmt::format("the unknown timeline {}", TimelineId(last.timeline())));
 }
 
+Task<Status> BackupRun::check_former_timelines(TenantRecord record) {
+  // Only a tenant's last timeline lets the index replace its entries, so the others need no such check.
+  if (record.has_history_end() && std::ranges::any_of(records_, [&](const auto& entry) {
+        return entry.first != record.timeline() && backup::includes_timeline(entry.second, record.timeline());
+      }))
+    co_return OkStatus();
+  for (const uint64_t timeline : record.former_timelines()) {
+    if (is_verified(timeline) || !committed_copies_.contains(timeline)) continue;
+    const auto former = records_.find(timeline);
+    if (former == records_.end()) {
+      CO_RETURN_IF_ERROR(
+          co_await check_stored_divergence(record, timeline, record.restored_end_lsns().contains(timeline)));
+    } else if (!backup::is_being_adopted(former->second)) {
+      CO_RETURN_IF_ERROR(co_await compare_wal(former->second));
+    }
+  }
+  co_return OkStatus();
+}
+
+Task<Status> BackupRun::record_divergence(TenantRecord record, std::string difference) {
+  if (!diverged_timelines_.contains(record.timeline())) {
+    CO_RETURN_IF_ERROR(co_await call_bucket(
+        [&] { return backup::set_divergence_marker(bucket_, record.timeline(), /*is_diverged=*/true); }));
+    diverged_timelines_.insert(record.timeline());
+  }
+  co_return make_divergence_error(record, difference);
+}
+
+Task<Status> BackupRun::check_stored_divergence(TenantRecord record, uint64_t timeline, bool contains_copy) {
+  if (!diverged_timelines_.contains(timeline)) co_return OkStatus();
+  if (!contains_copy)
+    co_return make_divergence_error(record,
+                                    fmt::format("other commits on timeline {}", TimelineId(timeline)));
+  CO_RETURN_IF_ERROR(co_await call_bucket(
+      [&] { return backup::set_divergence_marker(bucket_, timeline, /*is_diverged=*/false); }));
+  diverged_timelines_.erase(timeline);
+  co_return OkStatus();
+}
+
 Task<Status> BackupRun::compare_wal(TenantRecord record) {
   const uint64_t timeline = record.timeline();
   const backup::CopiedWal copied{
@@ -158,19 +219,26 @@ Task<Status> BackupRun::compare_wal(TenantRecord record) {
                       co_await call_bucket([&] { return copied.find_end(committed_lsn); }));
   if (copied_lsn == Lsn()) co_return OkStatus();
   CO_ASSIGN_OR_RETURN(const Lsn own_lsn, co_await archive_committed_wal(record));
-  // A restore without a quorum, and a restoration, can end a history before its copy.
+  // A restore after a loss of nodes, and a restoration, can end a history before its copy.
   const proto::HistoryEnd& end = record.history_end();
-  const bool is_end_certain =
-      !record.has_history_end() || (record.state() == TenantRecord::DELETING && record.has_keepers() &&
-                                    end.lsn() != 0 && end.tail_key().empty());
+  const bool may_follow_node_loss =
+      record.state() != TenantRecord::DELETING &&
+      std::ranges::any_of(list_storage_nodes(record),
+                          [&](const std::string& node_id) { return is_retired(cluster_, node_id); });
+  const bool is_end_certain = !record.has_history_end() || (!may_follow_node_loss && record.has_keepers() &&
+                                                            end.lsn() != 0 && end.tail_key().empty());
   if (is_end_certain && copied_lsn > std::max(own_lsn + end.tail_wal().size(), Lsn(record.start_lsn())))
-    co_return make_divergence_error(record, fmt::format("commits from {} to {}", own_lsn, copied_lsn));
+    co_return co_await record_divergence(record, fmt::format("commits from {} to {}", own_lsn, copied_lsn));
   const Lsn lsn = own_lsn == Lsn() ? copied_lsn : std::min(own_lsn, copied_lsn);
-  CO_ASSIGN_OR_RETURN(const bool is_equal, co_await call_bucket([&] {
-                        return copied.matches_wal(cluster_.node.object_store, lsn);
+  CO_ASSIGN_OR_RETURN(const backup::WalComparison comparison, co_await call_bucket([&] {
+                        return copied.compare_wal(cluster_.node.object_store, lsn);
                       }));
-  co_return is_equal ? OkStatus()
-                     : make_divergence_error(record, fmt::format("other commits before {}", lsn));
+  if (comparison == backup::WalComparison::kDifferent)
+    co_return co_await record_divergence(record, fmt::format("other commits before {}", lsn));
+  // Only a restored history has no keepers.
+  co_return co_await check_stored_divergence(
+      record, timeline,
+      !record.has_keepers() || (comparison == backup::WalComparison::kEqual && lsn == copied_lsn));
 }
 
 bool BackupRun::has_final_copy(uint64_t timeline) const {
@@ -304,7 +372,8 @@ std::set<TenantId> BackupRun::list_dropped_tenants() const {
   for (const auto& [id, last] : last_committed_records_) {
     if (!tenant_names_.empty() && std::ranges::count(tenant_names_, last.name()) == 0) continue;
     // Absence proves no purge: an older copy of etcd, or of the whole site, lacks tenants too.
-    if ((known_timelines_.contains(last.timeline()) && !is_kept_by_hold(last)) ||
+    if ((known_timelines_.contains(last.timeline()) && !diverged_timelines_.contains(last.timeline()) &&
+         !is_kept_by_hold(last)) ||
         (last.has_history_end() && has_retention_ended(last)))
       ids.insert(id);
   }

@@ -50,7 +50,12 @@ class BackupRun {
   Task<StatusOr<bool>> attempt_copy(proto::TenantRecord record, proto::TimelineCopy previous);
   Task<StatusOr<Lsn>> archive_committed_wal(proto::TenantRecord record);
   [[nodiscard]] Status check_last_timeline(const proto::TenantRecord& record) const;
+  Task<Status> check_former_timelines(proto::TenantRecord record);
   Task<Status> compare_wal(proto::TenantRecord record);
+  /// Stores the divergence, and returns its error.
+  Task<Status> record_divergence(proto::TenantRecord record, std::string difference);
+  /// Fails for a stored divergence of `timeline`, or removes it if the cluster now has all of that copy.
+  Task<Status> check_stored_divergence(proto::TenantRecord record, uint64_t timeline, bool contains_copy);
   Task<Status> renew_hold(uint64_t timeline);
   Task<> release_holds();
   [[nodiscard]] std::set<TenantId> list_dropped_tenants() const;
@@ -82,6 +87,8 @@ class BackupRun {
   /// What the batches had when the run began, by unverified timeline.
   std::map<uint64_t, backup::ChunkLocations> last_chunks_;
   std::set<uint64_t> verified_timelines_;
+  /// The timelines with a divergence marker in the bucket.
+  std::set<uint64_t> diverged_timelines_;
   /// By held timeline.
   std::map<uint64_t, TimePoint> renewal_times_;
   /// The timelines whose latest copy by this run has succeeded, so that its objects are known to exist.

@@ -7,16 +7,28 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from support.control_plane import make_s3_client
+from support.control_plane import list_etcd_keys, make_s3_client
 from support.items import create_item_tenant, insert_item, list_items, run_sql
 from support.page_store import get_timeline, list_objects
-from support.second_bucket import SecondBucket, destroy_site, wait_for_expiry, wait_for_streams
+from support.second_bucket import SecondBucket, destroy_site, replace_objects, wait_for_expiry, wait_for_streams
 from support.waiting import wait_until
 
 
 def start_without_main(site):
     site.run("up") if site.directory.exists() else site.start()
     site.run("tenant", "delete", "main", "--purge")
+
+
+def take_snapshot(site, snapshot_directory):
+    site.stop()
+    subprocess.run(["cp", "-a", "--sparse=always", site.directory, snapshot_directory], check=True)
+    start_without_main(site)
+
+
+def revert_site(site, snapshot_directory):
+    site.destroy()
+    shutil.move(snapshot_directory, site.directory)
+    start_without_main(site)
 
 
 @pytest.fixture
@@ -66,9 +78,7 @@ def test_site_that_has_returned_to_a_snapshot_keeps_the_copies_of_its_later_comm
 ):
     for name in ("shorter", "longer", "restored"):
         time = insert_item(create_item_tenant(site, name), 1)
-    site.stop()
-    subprocess.run(["cp", "-a", "--sparse=always", site.directory, tmp_path / "snapshot"], check=True)
-    start_without_main(site)
+    take_snapshot(site, tmp_path / "snapshot")
     site.run("tenant", "restore", "restored", "--at", time)
     insert_item(create_item_tenant(site, "later"), 1)
     if is_streamed:
@@ -77,10 +87,8 @@ def test_site_that_has_returned_to_a_snapshot_keeps_the_copies_of_its_later_comm
     for name in names:
         insert_item(site.get_url(name), 2)
     wait_for_streams(site) if is_streamed else bucket.run_backup(site, "create")
-    site.destroy()
 
-    shutil.move(tmp_path / "snapshot", site.directory)
-    start_without_main(site)
+    revert_site(site, tmp_path / "snapshot")
     run_sql(site.get_url("longer"), "INSERT INTO item SELECT generate_series(3, 10000)")
     create_item_tenant(site, "new")
     result = bucket.run_backup(site, "create", check=False)
@@ -89,6 +97,86 @@ def test_site_that_has_returned_to_a_snapshot_keeps_the_copies_of_its_later_comm
     assert result.returncode == 1 and result.stderr.count("may have returned to an earlier state") == 3
     bucket.run_backup(bucket, "restore", "--accept-data-loss")
     assert {name: list_items(bucket.get_url(name)) for name in names} == dict.fromkeys(names, [1, 2])
+
+
+def test_diverged_copy_outlasts_the_timeline_and_the_wal_that_show_the_divergence(site, bucket, tmp_path):
+    def list_failed_tenants():
+        entries = json.loads(bucket.run_backup(site, "create", check=False).stdout)["timelines"]
+        assert {entry["state"] for entry in entries} == {"failed"}
+        return {entry["name"] for entry in entries}
+
+    names = {"restored", "undeleted", "deleted", "longer"}
+    times = {name: insert_item(create_item_tenant(site, name), 1) for name in names}
+    timelines = {name: get_timeline(site, name) for name in names}
+    take_snapshot(site, tmp_path / "snapshot")
+    for name in names:
+        insert_item(site.get_url(name), 2)
+    bucket.run_backup(site, "create")
+
+    revert_site(site, tmp_path / "snapshot")
+    site.run("tenant", "restore", "restored", "--at", times["restored"])
+    site.run("tenant", "delete", "undeleted")
+    site.run("tenant", "undelete", "undeleted")
+    run_sql(site.get_url("longer"), "INSERT INTO item SELECT generate_series(3, 10000)")
+    assert list_failed_tenants() == names
+
+    for name in names - {"longer"}:
+        site.run("tenant", "set", name, "--retention=1s")
+    site.run("tenant", "delete", "deleted")
+    for name in names - {"longer"}:
+        wait_for_expiry(site, timelines[name])
+    # Stands for the retention, which deletes the WAL at the copy's end.
+    site.run("tenant", "flush", "longer")
+    with replace_objects(site, f"{timelines['longer']}/wal/"):
+        assert "other commits" in bucket.read_error(site, "create", "--tenant=longer")
+    assert list_failed_tenants() == names - {"deleted"}
+
+    for name in names - {"deleted"}:
+        site.run("tenant", "delete", name, "--purge")
+    bucket.run_backup(site, "restore", "--accept-data-loss")
+    assert {name: list_items(site.get_url(name)) for name in names} == dict.fromkeys(names, [1, 2])
+    bucket.run_backup(site, "create")
+    assert not list_objects(bucket, "diverged/")
+
+
+def test_recovered_site_takes_over_the_copy_of_a_held_tenant_that_has_expired(site, bucket):
+    create_item_tenant(site, "depot")
+    insert_item(create_item_tenant(site, "moved", "--retention=1s"), 1)
+    timeline = get_timeline(site, "moved")
+    bucket.run_backup(site, "create")
+    bucket.run_backup(site, "create", "--tenant=moved")
+    site.run("tenant", "delete", "moved")
+    bucket.run_backup(site, "create", "--tenant=moved")
+    site.destroy()
+    start_without_main(site)
+    bucket.run_backup(site, "restore", "--accept-data-loss")
+    wait_for_expiry(site, timeline)
+    bucket.run_backup(site, "create")
+    assert "moved" in {entry["name"] for entry in bucket.read_report(site, "verify")["timelines"]}
+
+
+def test_recovered_site_takes_over_the_copy_of_a_tenant_whose_expiry_has_passed(site, bucket):
+    def wait_for_purge():
+        wait_until(lambda: site.run("tenant", "show", "preview", check=False).returncode, "the expiry", timeout=120)
+        wait_until(lambda: not list_etcd_keys(site, "/baton/v1/deletions/"), "the end of the retention")
+
+    # On a busy machine, the tenant can expire before its copy.
+    for expiry in ("5s", "20s", "80s"):
+        site.create_tenant("preview", "--retention=1s", "--no-start")
+        site.run("tenant", "set", "preview", f"--expires={expiry}")
+        result = bucket.run_backup(site, "create", check=False)
+        wait_for_purge()
+        entries = bucket.read_report(site, "verify")["timelines"] if result.returncode == 0 else []
+        if any(entry["state"] == "active" for entry in entries):
+            break
+    site.destroy()
+    start_without_main(site)
+    assert "another cluster" in bucket.read_error(site, "create")
+    # A restoration drops a past expiry, so the test sets another.
+    bucket.run_backup(site, "restore", "--accept-data-loss")
+    site.run("tenant", "set", "preview", "--expires=1s")
+    wait_for_purge()
+    bucket.run_backup(site, "create")
 
 
 def test_continuous_backup_keeps_the_copy_of_a_former_timeline_until_the_index_has_it(new_cluster, bucket):
