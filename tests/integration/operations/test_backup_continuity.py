@@ -2,8 +2,10 @@
 
 import json
 import tomllib
+from datetime import datetime, timedelta
 from pathlib import Path
 
+from support.api import ApiClient
 from support.control_plane import make_s3_client
 from support.items import create_item_tenant, insert_item, list_items, run_sql
 from support.monitoring import get_http_addresses, list_metric_values
@@ -85,6 +87,26 @@ def test_restoration_keeps_a_future_expiry(cluster, bucket):
     bucket.run_backup(cluster, "create")
     bucket.run_backup(bucket, "restore", "--tenant=depot", "--accept-data-loss")
     assert read_expiry(bucket) == read_expiry(cluster) is not None
+
+
+def test_restoration_keeps_the_72_hours_of_an_expiry_that_a_token_has_set(cluster, bucket):
+    def list_deleted_tenants():
+        return json.loads(bucket.run("tenant", "list", "--deleted", "--json").stdout)
+
+    client = ApiClient(cluster, "set,delete")
+    # On a busy machine, the expiry can pass before the restoration, which then drops it.
+    for seconds in (10, 40, 160):
+        name = f"depot{seconds}"
+        cluster.create_tenant(name, "--retention=1h", "--no-start")
+        client.fetch_result("PATCH", f"/v1/tenants/{name}", {"expires_in_seconds": seconds})
+        bucket.run_backup(cluster, "create", f"--tenant={name}")
+        bucket.run_backup(bucket, "restore", f"--tenant={name}", "--accept-data-loss")
+        result = bucket.run("tenant", "show", name, "--json", check=False)
+        if result.returncode or json.loads(result.stdout)["expires_at"]:
+            break
+    [tenant] = wait_until(list_deleted_tenants, "the expiry", timeout=seconds + 60)
+    retention = datetime.fromisoformat(tenant["expires_at"]) - datetime.fromisoformat(tenant["deleted_at"])
+    assert retention == timedelta(hours=72)
 
 
 def test_ca_file_may_have_comments_in_any_encoding_but_needs_a_pem_certificate(cluster, bucket):
