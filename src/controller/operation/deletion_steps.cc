@@ -72,9 +72,8 @@ Action purge_deleted_tenant(const StepContext& context) {
     return context.tenant && get_tenant_id(state.deletion.tenant()) == get_tenant_id(*context.tenant);
   });
   // The request may be meant for the tenant that has the name, which has moved to another project.
-  if (context.tenant && context.tenant->state() == TenantRecord::ACTIVE) {
-    for (DeletionState& state : states) state.deletion.set_is_name_reused(true);
-  }
+  if (context.tenant && context.tenant->state() == TenantRecord::ACTIVE)
+    states.push_back({make_deletion(*context.tenant), /*is_retained=*/false});
   const StatusOr<TenantRecord> record =
       select_tenant_to_purge(states, request, context.operation.actor().project());
   if (!record.ok()) return context.finish_operation(record.status());

@@ -147,6 +147,16 @@ StatusOr<TenantRecord> select_tenant_to_purge(const std::vector<DeletionState>& 
                       "{} deleted tenants have the name {:?}, so none was purged; select one with --id: {}",
                       ids.size(), name, fmt::join(ids, ", "));
   }
+  // NotFound would pass for a finished purge, which a tenant of another project does not show.
+  if (!project.empty() && std::ranges::any_of(states, [&](const DeletionState& state) {
+        return state.deletion.tenant().project() != project &&
+               has_reused_name(state.deletion.tenant(), selected);
+      })) {
+    return make_error(
+        StatusCode::kFailedPrecondition,
+        "the name {:?} has been used again, so nothing was purged; to purge the deleted tenant, pass --id {}",
+        name, ids.front());
+  }
   const bool is_name_reused = std::ranges::any_of(states, [&](const DeletionState& state) {
     const TenantRecord& record = state.deletion.tenant();
     return record.timeline() == selected.timeline() ? state.deletion.is_name_reused()

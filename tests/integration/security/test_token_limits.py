@@ -52,9 +52,20 @@ def test_purge_of_a_moved_tenant_spares_an_earlier_one(shared_cluster):
         client.fetch_result(method, "/v1/tenants/leaving")
     shared_cluster.run("tenant", "set", "leaving", "--project=beta")
 
-    assert client.get_status("DELETE", "/v1/tenants/leaving?purge=true&wait=60") == 404
+    assert client.get_status("DELETE", "/v1/tenants/leaving?purge=true&wait=60") == 409
     tenant_id = find_deleted_tenant(shared_cluster, "leaving")["id"]
     client.fetch_result("DELETE", f"/v1/tenants/leaving?purge=true&id={tenant_id}")
+
+
+def test_purge_beside_a_namesake_of_another_project_does_not_pass_for_a_repetition(shared_cluster):
+    client = ApiClient(shared_cluster, "admin", "alpha")
+    for method in ("PUT", "DELETE"):
+        client.fetch_result(method, "/v1/tenants/namesake")
+    tenant_id = find_deleted_tenant(shared_cluster, "namesake")["id"]
+    for command, *flags in (["create", "--no-start", "--project=beta"], ["delete"]):
+        shared_cluster.run("tenant", command, "namesake", *flags)
+        status, document = client.send_request("DELETE", "/v1/tenants/namesake?purge=true&wait=60")
+        assert status == 409 and f"--id {tenant_id}" in str(document)
 
 
 def test_refusal_is_audited_in_the_project_of_its_token(shared_cluster):
