@@ -16,6 +16,8 @@ using proto::AuditEntry;
 /// end.
 constexpr std::string_view kObjectPrefix = "audit.";
 constexpr std::chrono::microseconds kOperationRetention = 24h;
+/// The end of a change can replace its unfinished entry only in etcd.
+constexpr std::chrono::microseconds kUnfinishedUploadDelay = 24h;
 constexpr size_t kMaxWritesPerTransaction = 100;
 /// Requests for URLs have no budget, so this many entries leave etcd before their interval ends.
 constexpr size_t kEarlyUploadEntryCount = 1000;
@@ -51,7 +53,12 @@ Status remove_keys(catalog::EtcdClient& etcd, std::vector<catalog::ConditionalWr
 }
 
 Status move_entries_to_object_storage(const node::Node& node) {
-  ASSIGN_OR_RETURN(const proto::AuditEntryList list, read_recent_entries(*node.etcd));
+  ASSIGN_OR_RETURN(const proto::AuditEntryList recent_list, read_recent_entries(*node.etcd));
+  proto::AuditEntryList list;
+  for (const AuditEntry& entry : recent_list.entries()) {
+    if (!entry.is_unfinished() || get_unix_time_us() - entry.time_us() > kUnfinishedUploadDelay.count())
+      *list.add_entries() = entry;
+  }
   if (list.entries().empty() || !node.object_store) return OkStatus();
   RETURN_IF_ERROR(
       node.object_store->put(fmt::format("{}{}.{}", kObjectPrefix, get_cursor(*list.entries().rbegin()),

@@ -1,12 +1,14 @@
 """A change without an operation has its audit entry before it takes effect."""
 
 import json
+import os
 import subprocess
 
 import pytest
 
 from support.api import ApiClient
 from support.cluster import BATON, CLIENT_ENVIRONMENT
+from support.control_plane import list_etcd_keys
 from support.processes import freeze_tree, resume_processes
 from support.waiting import wait_until
 
@@ -34,3 +36,27 @@ def test_swap_is_audited_before_its_end(cluster, uses_token):
     agent_pids = [node["pid"] for node in cluster.list_nodes("agent")]
     wait_until(observe_unfinished_swap, "an entry before the end of a swap")
     assert "unknown" not in list_results()
+
+
+def test_change_that_spans_an_upload_has_one_entry(new_cluster, tmp_path):
+    def list_results():
+        entries = json.loads(cluster.run("audit", "--json").stdout)
+        return [entry["result"] for entry in entries if "backup create" in entry["action"]]
+
+    cluster = new_cluster
+    cluster.start(node_options={"controller.audit_upload_interval": "1s"})
+    # The command blocks while it opens this file.
+    path = tmp_path / "backup.toml"
+    os.mkfifo(path)
+    arguments = [BATON, "--dir", cluster.directory, "backup", "create", "--to", path]
+    with subprocess.Popen(arguments, env=CLIENT_ENVIRONMENT) as process:
+        try:
+            wait_until(lambda: list_results() == ["unknown"], "the command's entry")
+            earlier_keys = set(list_etcd_keys(cluster, "/baton/audit/"))
+            cluster.run("tenant", "url", "main")
+            wait_until(lambda: set(list_etcd_keys(cluster, "/baton/audit/")) <= earlier_keys, "a later entry's upload")
+            path.write_text("")
+            process.wait()
+        finally:
+            process.kill()
+    assert list_results() == ["invalid_argument"]
