@@ -19,6 +19,8 @@ from support.items import create_item_tenant, insert_item, list_items, run_sql
 from support.restored_machines import copy_disks, restore_disks
 from support.waiting import wait_until
 
+REMOTE_ENVIRONMENT = {name: value for name, value in CLIENT_ENVIRONMENT.items() if name != "BATON_DIR"}
+
 ACTIONS = ["read", "url", "create", "branch", "set", "restore", "delete", "admin"]
 TENANT = "/v1/tenants/{name}"
 # By the action that they need. This repeats the server's table, so that a change of either is noticed.
@@ -137,7 +139,7 @@ def test_malformed_requests_are_refused(shared_cluster):
 
 def test_cli_needs_only_a_url_and_a_token(shared_cluster, tmp_path):
     client = ApiClient(shared_cluster, ",".join(ACTIONS[:-1]), "remote")
-    environment = CLIENT_ENVIRONMENT | {"BATON_URL": client.url, "BATON_TOKEN": client.token}
+    environment = REMOTE_ENVIRONMENT | {"BATON_URL": client.url, "BATON_TOKEN": client.token}
 
     def run_command(*arguments):
         return run_program(BATON, "tenant", *arguments, env=environment, cwd=tmp_path).stdout.strip()
@@ -171,7 +173,7 @@ def test_cli_needs_only_a_url_and_a_token(shared_cluster, tmp_path):
 def test_example_makes_a_branch_per_pull_request(shared_cluster):
     insert_item(create_item_tenant(shared_cluster, "staging", "--project=ci", "--protect"), 1)
     client = ApiClient(shared_cluster, "branch,url,delete", "ci")
-    environment = CLIENT_ENVIRONMENT | {
+    environment = REMOTE_ENVIRONMENT | {
         "BATON_URL": client.url,
         "BATON_TOKEN": client.token,
         "no_proxy": shared_cluster.host,
@@ -245,7 +247,7 @@ def test_token_can_do_everything_while_controllers_are_killed(new_cluster, tmp_p
     cluster = new_cluster
     cluster.start("--controllers=3")
     client = ApiClient(cluster, "admin", "shop")
-    environment = CLIENT_ENVIRONMENT | {"BATON_TOKEN": client.token}
+    environment = REMOTE_ENVIRONMENT | {"BATON_TOKEN": client.token}
     urls = cluster.run("api", "url", "--all").stdout.strip().split(",")
     generator = random.Random(0)
 

@@ -120,7 +120,6 @@ class Schedule {
     operation.set_id(world_.random() | 1);
     operation.set_tenant_name(draw_element(kNames));
     operation.mutable_actor()->set_is_admin(world_.draw_percent(75));
-    operation.set_request_hash("hash");
     if (world_.draw_percent(operation.actor().is_admin() ? 20 : 50))
       operation.mutable_actor()->set_project("ci");
     if (world_.draw_percent(50)) {
@@ -143,8 +142,11 @@ class Schedule {
   }
 
   /// Some requests repeat the idempotency key of the previous one, and some that of any earlier one.
+  /// A request without a key has no request_hash, and its id is never sent again.
   void submit_request() {
-    if (requests_.empty() || world_.draw_percent(85)) requests_.push_back(draw_request());
+    if (world_.draw_percent(30)) return send_request(draw_request());
+    if (requests_.empty() || world_.draw_percent(85))
+      requests_.emplace_back(draw_request()).set_request_hash("hash");
     if (world_.draw_percent(10)) send_request(draw_element(requests_));
     send_request(requests_.back());
   }
