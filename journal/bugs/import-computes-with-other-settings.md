@@ -31,7 +31,8 @@ A second tester (a model) broke the first version of this fix:
 - The index check skipped a custom parameter that only another role sets, and a type without binary output.
 - `quote_all_identifiers` as a default broke the cutover's reading of the catalogs.
 - The arguments of `pg_restore` showed the values. They are now in its environment.
-- Still open: the database's defaults override a later `tenant set`. The import only says so.
+- The database's defaults overrode a later `tenant set`. The values are now settings of the tenant, except for custom parameters and those
+  that affect the restore's statements, which the import names.
 
 ## Cost
 

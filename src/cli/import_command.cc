@@ -246,15 +246,17 @@ Status dump_source(const SourceDatabase& source_database, const std::string& sna
   return run_with_progress("pg_dump", source_database.get_url(), std::move(arguments));
 }
 
+bool has_setting(const proto::TenantRecord& tenant, const std::string& name) {
+  return std::ranges::any_of(
+      tenant.settings(), [&](const auto& setting) { return absl::EqualsIgnoreCase(setting.first, name); });
+}
+
 /// Makes the source's settings the defaults of the tenant's later sessions, unless --set names them.
 Status store_source_settings(const ImportStream& stream, const SourceSettings& settings,
                              const proto::TenantRecord& tenant, bool follows_source) {
   // The subscription computes generated columns with the database's settings.
   ASSIGN_OR_RETURN(const bool has_function_columns, has_generated_function_columns(stream.source_database));
-  const auto is_set_by_option = [&](const std::string& name) {
-    return std::ranges::any_of(
-        tenant.settings(), [&](const auto& setting) { return absl::EqualsIgnoreCase(setting.first, name); });
-  };
+  const auto is_set_by_option = [&](const std::string& name) { return has_setting(tenant, name); };
   RETURN_IF_ERROR(
       settings.store_defaults(stream.tenant_url, follows_source && has_function_columns, is_set_by_option));
   return settings.check_indexes(stream.tenant_url);
@@ -388,9 +390,21 @@ Status purge_tenant(ClusterClient& cluster, const proto::TenantRecord& tenant) {
   return absl::IsNotFound(status) ? OkStatus() : status;
 }
 
-Status protect_tenant(ClusterClient& cluster, const proto::TenantRecord& tenant) {
+Status update_tenant(ClusterClient& cluster, const proto::TenantRecord& tenant, const Json& options) {
   ASSIGN_OR_RETURN(ApiClient api, ApiClient::open(cluster.get_directory(), /*is_directory_explicit=*/true));
-  return api.run_operation("PATCH", make_tenant_path(tenant.name()), {{"is_protected", true}}).status();
+  return api.run_operation("PATCH", make_tenant_path(tenant.name()), options).status();
+}
+
+/// Makes the values of the source's server settings of the tenant, so that `tenant set` can change them.
+Status copy_server_settings(ClusterClient& cluster, const ImportStream& stream,
+                            const proto::TenantRecord& tenant) {
+  ASSIGN_OR_RETURN(const SourceSettings settings,
+                   SourceSettings::read(stream.source_database, stream.tenant_url));
+  std::map<std::string, std::string> values = settings.list_server_values();
+  std::erase_if(values, [&](const auto& entry) { return has_setting(tenant, entry.first); });
+  // store_source_settings gives the database each value that the tenant's sessions still lack.
+  if (!values.empty()) update_tenant(cluster, tenant, {{"settings", values}}).IgnoreError();
+  return OkStatus();
 }
 
 StatusOr<proto::TenantRecord> create_tenant(ClusterClient& cluster, const SourceDatabase& source_database,
@@ -425,13 +439,14 @@ Status create_copy(ClusterClient& cluster, ImportStream& stream, const ImportOpt
     ASSIGN_OR_RETURN(const RoleScripts role_scripts,
                      prepare_tenant(stream, tenant->name(), options, role_map, obstacles));
     if (options.is_check_only) return try_schema(stream, options, role_map);
+    RETURN_IF_ERROR(copy_server_settings(cluster, stream, *tenant));
     may_have_slot = options.follows_source;
     return copy_database(stream, *tenant, options, role_map, role_scripts);
   });
   if (status.ok() && !options.is_check_only) {
     if (!options.follows_source) print_job_hint(*tenant);
     if (!options.tenant_options.is_protected()) return OkStatus();
-    return add_context(protect_tenant(cluster, *tenant),
+    return add_context(update_tenant(cluster, *tenant, {{"is_protected", true}}),
                        "the copy is complete, but the tenant is not protected");
   }
   const Status purge_status = purge_tenant(cluster, *tenant);

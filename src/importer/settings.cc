@@ -29,13 +29,15 @@ constexpr const char* kParameterNamesQuery = R"(
     ) AS definition(text), regexp_matches(text, $$current_setting"? *[(][[:space:]]*'+([[:alnum:]_]+[.][[:alnum:]_.]+)'$$, 'gi') AS match
     WHERE (match)[1] !~* '^baton(_import)?[.]')";
 
-/// Returns the value of the parameter $1, unless it is an extension's default, and whether the role sets it.
+/// Returns the value of the parameter $1, unless it is an extension's default, and whether the role and the
+/// database set it.
 constexpr const char* kSourceValueQuery = R"(
   SELECT CASE WHEN $1 !~ '[.]' OR source IS DISTINCT FROM 'default' THEN current_setting($1, true) END,
     source IS DISTINCT FROM 'client' AND EXISTS (
       SELECT FROM pg_db_role_setting JOIN pg_roles r ON setrole = r.oid JOIN pg_database d ON setdatabase IN (0, d.oid),
         unnest(setconfig) AS entry
-      WHERE rolname = session_user AND datname = current_database() AND lower(split_part(entry, '=', 1)) = $1)
+      WHERE rolname = session_user AND datname = current_database() AND lower(split_part(entry, '=', 1)) = $1),
+    source IN ('database', 'global')
   FROM (SELECT) AS one_row LEFT JOIN pg_settings ON lower(name) = $1::text)";
 
 constexpr std::array kRoleDefaultParameters = {"timezone", "datestyle", "intervalstyle",
@@ -197,7 +199,8 @@ StatusOr<SourceSettings> SourceSettings::read(const SourceDatabase& source_datab
     Setting setting{.name = name,
                     .value = PQgetvalue(row->get(), 0, 0),
                     .tenant_value = *tenant_value,
-                    .is_of_role = *PQgetvalue(row->get(), 0, 1) == 't'};
+                    .is_of_role = *PQgetvalue(row->get(), 0, 1) == 't',
+                    .is_of_database = *PQgetvalue(row->get(), 0, 2) == 't'};
     if (is_custom &&
         (setting.value.empty() || setting.is_of_role || absl::StrContains(client_options, name))) {
       result.settings_.push_back({.name = name,
@@ -250,6 +253,21 @@ Status SourceSettings::check_availability(bool ignores_locale) const {
         setting.name, setting.value);
   }
   return OkStatus();
+}
+
+std::map<std::string, std::string> SourceSettings::list_server_values() const {
+  std::map<std::string, std::string> values;
+  for (const Setting& setting : list_differences()) {
+    const bool is_in_dump =
+        setting.name == "default_text_search_config" && !setting.value.starts_with("pg_catalog.");
+    // The restore and the agent need the parser's defaults, and unquoted names.
+    const bool affects_statements =
+        std::ranges::count(kParserParameters, setting.name) > 0 || setting.name == "quote_all_identifiers";
+    if (!setting.is_of_role && !setting.is_of_database && !is_in_dump && !affects_statements &&
+        !absl::StrContains(setting.name, '.'))
+      values[setting.name] = setting.value;
+  }
+  return values;
 }
 
 std::string SourceSettings::make_restore_options() const {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <string>
 #include <vector>
 
@@ -24,6 +25,9 @@ class SourceSettings {
   [[nodiscard]] std::vector<std::string> list_limitations() const;
   /// Fails if the source has stored results that can depend on a value which the tenant rejects.
   [[nodiscard]] Status check_availability(bool ignores_locale) const;
+  /// Returns the values of the source's server that the tenant's server can have before the restore. Omits
+  /// custom parameters, which can be secrets.
+  [[nodiscard]] std::map<std::string, std::string> list_server_values() const;
   /// Returns the text to append to the result of make_import_url, for restoring rows and indexes. It can name
   /// a text search configuration of the dump.
   [[nodiscard]] std::string make_restore_options() const;
@@ -45,6 +49,7 @@ class SourceSettings {
     std::string value;
     std::string tenant_value;
     bool is_of_role = false;
+    bool is_of_database = false;
     bool is_available = true;
     /// False for a custom parameter that the source lacks, or that only the sessions of --from have. It can
     /// grant access, so `value` is then the tenant's.

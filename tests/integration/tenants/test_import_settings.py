@@ -7,6 +7,7 @@ from support.cluster import CLIENT_ENVIRONMENT
 from support.extensions import build_extensions
 from support.imports import start_source
 from support.pgbench_tables import execute_on
+from support.waiting import wait_until
 
 # By parameter: a value, and an expression whose text depends on it.
 SETTINGS = {
@@ -196,3 +197,13 @@ def test_source_that_quotes_all_identifiers_and_lacks_information_schema(shared_
         depot.run("import", "--follow")
 
         assert "has all data" in depot.run("cutover")
+
+
+def test_tenant_set_changes_a_setting_of_the_source_server(shared_cluster):
+    with start_source(shared_cluster, timezone="Europe/Berlin") as depot:
+        depot.run("import")
+        url = depot.get_tenant_url()
+        assert execute_on(url, "SHOW timezone") == [("Europe/Berlin",)]
+
+        shared_cluster.run("tenant", "set", "depot", "timezone=Asia/Tokyo")
+        wait_until(lambda: execute_on(url, "SHOW timezone") == [("Asia/Tokyo",)], "the new time zone")
