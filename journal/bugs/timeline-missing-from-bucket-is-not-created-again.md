@@ -10,9 +10,14 @@ layers, and the keepers had the branch's WAL.
 **Fix.** `TenantRecord.origin` names the source timeline or the template. `recreate_missing_shards` repeats the operation, first for a missing source, and also from a source that was split or purged since.
 The shard then replays its WAL. A flush that meets a loss lets the followers and the source repair theirs, and tries again.
 
+**Failed attempt.** The new manifest first started at generation 0. After one restart, its owner deleted the missing manifest's layers as orphans, so the tenant was unreadable when a
+copy tool delivered that manifest later. An independent tester (a model) of the page store's fixes found this. A repeated creation, branch or split now starts a new series of generations, and
+orphans are searched only within a series. The earlier layers therefore stay until the purge.
+
 **What remains.** Timelines of earlier releases have no origin: `source_name` can name another history by now, and a guess would give wrong pages. Neither has a timeline that starts with
 WAL that its source never committed. A branch also needs the source's WAL from the last sealed position up to its start.
 
 **Cost.** A creation reads one more manifest, and a branch reads its source's once more; not measured.
 
 **Tests.** `test_branch_that_never_started_is_created_again` and `test_keepers_wal_restores_a_timeline_without_cached_layers` fail on 0.2.0.
+`test_layers_of_a_missing_manifest_stay` failed on the first attempt.

@@ -433,6 +433,10 @@ StatusOr<Lsn> finish_shard(ObjectStore& objects, BranchShard& shard, const Branc
   const Lsn start_lsn = get_uploaded_lsn(manifest);
   if (point.is_repetition && start_lsn != point.lsn)
     return make_error(StatusCode::kDataLoss, "the source's WAL has no record that ends at lsn={}", point.lsn);
+  if (point.is_repetition) {
+    ASSIGN_OR_RETURN(const uint64_t generation, find_new_generation_series(objects, shard.key));
+    manifest.set_generation(generation);
+  }
   manifest.set_start_lsn(start_lsn.value);
   manifest.set_cutoff_lsn(start_lsn.value);
   manifest.set_reclaimed_lsn(start_lsn.value);
@@ -526,7 +530,8 @@ Task<StatusOr<BranchView>> build_branch_view(Context* context, rpc::Client* clie
                        collector.ingester->get_primary_state()};
 }
 
-Status create_split_shard(ObjectStore& objects, const ShardKey& key, uint32_t split_factor) {
+Status create_split_shard(ObjectStore& objects, const ShardKey& key, uint32_t split_factor,
+                          uint64_t generation) {
   const uint32_t parent_count = key.shard.count / split_factor;
   ASSIGN_OR_RETURN(
       Inheritance inheritance,
@@ -536,7 +541,7 @@ Status create_split_shard(ObjectStore& objects, const ShardKey& key, uint32_t sp
   const uint64_t sequence = manifest.sequence();
   manifest = std::move(inheritance.parent);
   manifest.set_sequence(sequence);
-  manifest.clear_generation();
+  manifest.set_generation(generation);
   manifest.clear_owner_epoch();
   manifest.clear_unlinked_objects();
   manifest.clear_pending_runs();

@@ -49,6 +49,7 @@ Task<StatusOr<BranchView>> build_branch_view(Context* context, rpc::Client* clie
 
 /// Creates shard `key` from the shard that holds its pages and has a count `split_factor` times smaller,
 /// unless it exists. Blocks.
-Status create_split_shard(ObjectStore& objects, const ShardKey& key, uint32_t split_factor = 2);
+Status create_split_shard(ObjectStore& objects, const ShardKey& key, uint32_t split_factor = 2,
+                          uint64_t generation = 0);
 
 }  // namespace baton::pageserver

@@ -16,6 +16,7 @@ namespace {
 
 constexpr const char* kRollbackPayload = "baton/manifest-rollback";
 constexpr const char* kMissingSnapshotPayload = "baton/missing-snapshot";
+constexpr uint64_t kGenerationsPerSeries = 1 << 20;
 /// One page of a listing. A later generation finds the rest.
 constexpr size_t kMaxExpiredOrphanCount = 1000;
 
@@ -314,6 +315,14 @@ StatusOr<StoredManifest> acquire_manifest(ObjectStore& objects, const ShardKey& 
   return write_manifest(objects, to_string(key), std::move(stored.manifest), stored.etag, stored.snapshot);
 }
 
+StatusOr<uint64_t> find_new_generation_series(ObjectStore& objects, const ShardKey& key) {
+  ASSIGN_OR_RETURN(const auto listing, objects.list(to_string(key) + "/layer-"));
+  uint64_t max_generation = 0;
+  for (const auto& object : listing)
+    max_generation = std::max(max_generation, parse_object_origin(object.key).generation);
+  return (max_generation / kGenerationsPerSeries + 1) * kGenerationsPerSeries;
+}
+
 StatusOr<std::vector<std::string>> list_orphaned_objects(ObjectStore& objects, const ShardKey& key,
                                                          const proto::Manifest& manifest) {
   ASSIGN_OR_RETURN(auto listing, list_recent_layers(objects, key, manifest));
@@ -323,9 +332,11 @@ StatusOr<std::vector<std::string>> list_orphaned_objects(ObjectStore& objects, c
   }
   absl::flat_hash_set<std::string> known_keys = get_object_keys(manifest);
   for (const auto& object : manifest.unlinked_objects()) known_keys.insert(object.key());
+  const uint64_t first_generation = manifest.generation() / kGenerationsPerSeries * kGenerationsPerSeries;
   std::vector<std::string> orphans;
   for (const auto& object : listing) {
-    if (parse_object_origin(object.key).generation < manifest.generation() &&
+    const uint64_t generation = parse_object_origin(object.key).generation;
+    if (generation >= first_generation && generation < manifest.generation() &&
         !known_keys.contains(object.key))
       orphans.push_back(object.key);
   }

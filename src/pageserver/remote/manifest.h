@@ -119,8 +119,13 @@ StatusOr<StoredManifest> commit_manifest(ObjectStore& objects, const ShardKey& k
 StatusOr<StoredManifest> acquire_manifest(ObjectStore& objects, const ShardKey& key, uint64_t owner_epoch,
                                           ManifestVersion known = {});
 
-/// Returns objects that earlier generations uploaded and `manifest` does not mention. It skips the positions
-/// of the history objects, so its cost does not grow with them; orphans there are found after their expiry.
+/// Returns the first generation of an unused series, for a manifest that replaces a missing one. That one can
+/// still return, so its objects must not count as orphans.
+StatusOr<uint64_t> find_new_generation_series(ObjectStore& objects, const ShardKey& key);
+
+/// Returns objects that earlier generations of its series uploaded and `manifest` does not mention. It skips
+/// the positions of the history objects, so its cost does not grow with them; orphans there are found after
+/// their expiry.
 StatusOr<std::vector<std::string>> list_orphaned_objects(ObjectStore& objects, const ShardKey& key,
                                                          const proto::Manifest& manifest);
 

@@ -436,7 +436,8 @@ StatusOr<std::vector<ShardKey>> restore_split_shards(ObjectStore& objects, const
     }
     spdlog::warn("object storage lacks {}, so it starts again from shard_count={}", to_string(key),
                  ancestor_count);
-    RETURN_IF_ERROR(create_split_shard(objects, key, shard_count / ancestor_count));
+    ASSIGN_OR_RETURN(const uint64_t generation, find_new_generation_series(objects, key));
+    RETURN_IF_ERROR(create_split_shard(objects, key, shard_count / ancestor_count, generation));
     max_ancestor_count = std::max(max_ancestor_count, ancestor_count);
   }
   // Nothing else would delete them, and they hold back the expiry of layers and WAL.

@@ -78,6 +78,10 @@ StatusOr<Lsn> TenantTemplate::create_shard(const ShardKey& key,
   manifest.set_cutoff_lsn(start_lsn);
   manifest.set_reclaimed_lsn(start_lsn);
   ObjectStore& objects = storage_.layers.get_objects();
+  if (required_template_id) {
+    ASSIGN_OR_RETURN(const uint64_t generation, find_new_generation_series(objects, key));
+    manifest.set_generation(generation);
+  }
   RETURN_IF_ERROR(register_family_member(objects, key.timeline, key));
   auto stored = write_manifest(objects, to_string(key), std::move(manifest), std::nullopt);
   if (absl::IsFailedPrecondition(stored.status())) stored = read_active_manifest(objects, key);

@@ -21,8 +21,8 @@ class TenantTemplate {
       : storage_(storage), runtime_(std::move(runtime)), scratch_directory_(std::move(scratch_directory)) {}
 
   /// Writes the manifest of a shard that has the template's content, unless it exists, and returns the
-  /// position at which the timeline starts. Returns NotFound if the template does not have
-  /// `required_template_id`.
+  /// position at which the timeline starts. A repetition for a missing manifest passes
+  /// `required_template_id`, and gets NotFound if the template has another.
   StatusOr<Lsn> create_shard(const ShardKey& key,
                              std::optional<uint64_t> required_template_id = std::nullopt);
 

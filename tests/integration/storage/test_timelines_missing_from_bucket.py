@@ -108,3 +108,34 @@ def test_source_deletes_no_layer_until_its_branch_is_repaired(new_cluster, has_m
     cluster.run("tenant", "flush", "trial", timeout=60)
     wait_until(lambda: not layer_keys <= set(list_objects(cluster, prefix)), "the postponed deletion")
     check_stored_digest(cluster, "trial", expected)
+
+
+@pytest.mark.parametrize("origin", ["branch", "template"])
+def test_layers_of_a_missing_manifest_stay(new_cluster, origin):
+    cluster = new_cluster
+    cluster.start("--pageservers", "1", node_options=SMALL_LAYER_OPTIONS)
+    cluster.run("tenant", *(["branch", "main"] if origin == "branch" else ["create"]), "trial")
+    create_items(cluster, "trial", 2_000)
+    cluster.run("tenant", "flush", "trial")
+    shard_prefix = f"{get_timeline(cluster, 'trial')}/shard-0-1/"
+    cluster.kill_node("pageserver-1", wipe=True)
+    with lose_uploads(cluster, list_objects(cluster, f"{shard_prefix}manifest").values()):
+        former_keys = set(list_objects(cluster, f"{shard_prefix}layer-"))
+
+    # Each start acquires the new manifest in another generation.
+    for _ in range(2):
+        cluster.start_node("pageserver-1")
+        cluster.run("tenant", "flush", "trial", timeout=60)
+        update_items(cluster, "trial")
+        cluster.stop_node("pageserver-1")
+    cluster.start_node("pageserver-1")
+    update_items(cluster, "trial")
+    new_keys = set(list_objects(cluster, f"{shard_prefix}layer-")) - former_keys
+    cluster.run("tenant", "set", "trial", "--retention", "1s")
+
+    def has_deleted_layer():
+        update_items(cluster, "trial")
+        return not new_keys <= set(list_objects(cluster, shard_prefix))
+
+    wait_until(has_deleted_layer, "the deletion of a replaced layer")
+    assert former_keys <= set(list_objects(cluster, shard_prefix))
