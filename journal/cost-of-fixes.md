@@ -44,3 +44,27 @@ as above, with 10 s for the first case and 4 s for the others. The host took CPU
 All ranges overlap. Transfers were 5 to 11% slower in the two pairs whose first run was undisturbed, so that loss may be real. No mechanism was measured alone.
 The throughput cases run off loopback, where both commits encrypt. On loopback, point reads fell from 14,800–16,900/s to 11,300–13,700/s in three alternating runs
 on four busy cores. TLS is the likely cause, which was not isolated.
+
+# What the first fixes after 0.2.0 cost together
+
+This compares 0123a43d with dfda2bec, in three alternating runs on an otherwise idle 32-core virtual machine. All runs were correct.
+
+```sh
+./baton bench comparison.compare baton,retention=1min --rounds 1 --cases stable-saturated,client_count=512,seconds=12,warmup=6 \
+  orm,client_count=128,seconds=8,warmup=2 orm,client_count=16,seconds=6,warmup=2
+```
+
+The cold statements ran as in `./baton bench storage.access_paths`, with 1 ms of added delay. A run's figure is the median of three executions.
+
+| Measure | 0123a43d | dfda2bec |
+| --- | --- | --- |
+| Saturated, 512 clients, transactions/s | 137,677 (122,530–142,599) | 134,866 (131,053–143,799) |
+| ORM, 128 clients, transactions/s | 8,329 (7,960–8,931) | 7,910 (7,796–8,809) |
+| ORM, 16 clients, transactions/s | 3,154 (2,937–3,247) | 2,843 (2,802–3,143) |
+| Cold `INSERT ... SELECT 40000 + id, id`, ms | 101 (100–106) | 1,436 (1,424–1,480) |
+| Cold `INSERT` of stored keys, ms | 111 (104–117) | 109 (109–111) |
+| Cold nested loop, ms | 104 (99–106) | 105 (97–110) |
+
+A cold `INSERT` with a computed key takes 14 times as long, because [its rows are no longer computed ahead](bugs/rows-computed-ahead.md). The benchmark's own `INSERT`
+now reads stored keys, so it does not show this. The ORM case was slower in each pair, by 1 to 10%, but its ranges overlap. The likely cause is that
+[every Bind plans its statement](bugs/reused-unnamed-plans.md). No fix was measured alone, and neither were three zones, failures or many tenants.

@@ -14,7 +14,7 @@ may read no system column that changes. `nextval` is no longer accepted: after a
 **Failed attempts.** None.
 
 **Cost.** A cold `INSERT` or nested loop whose input has arithmetic, a narrowing cast or a sequence pays one round trip per page again. Before the batching, the
-benchmark's statements made 1,018 and 1,716 demand reads instead of 20 and 13. The time was not measured. The benchmark's `INSERT` now reads stored keys instead
+benchmark's statements made 1,018 and 1,716 demand reads instead of 20 and 13. Such an `INSERT` takes [14 times as long](../cost-of-fixes.md#what-the-first-fixes-after-020-cost-together). The benchmark's `INSERT` now reads stored keys instead
 of adding a constant to them.
 
 **Test.** `test_lookahead_keeps_the_order_of_evaluation_where_it_is_visible` in `tests/integration/storage/test_prefetching.py`. Its four new cases failed
