@@ -49,11 +49,37 @@ def is_running(process):
         return False
 
 
-def freeze_tree(pid):
-    """Stops the process and its descendants, and returns them for resume_processes."""
+def send_stop_to_tree(pid):
     send_signal(list_process_tree(pid), signal.SIGSTOP)
     processes = list_process_tree(pid)  # Includes children that were forked during the first pass.
     send_signal(processes, signal.SIGSTOP)
+    return processes
+
+
+def has_running_thread(process):
+    """A thread in an uninterruptible wait, as in vfork, stops before its next instruction."""
+    states = []
+    with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+        for thread_directory in list(Path(f"/proc/{process.pid}/task").iterdir()):
+            with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+                states.append((thread_directory / "stat").read_text().rpartition(") ")[2][0])
+    return "R" in states or "S" in states
+
+
+def freeze_tree(pid):
+    """Stops the process and its descendants, and returns them for resume_processes.
+
+    SIGSTOP wakes one thread, and the others keep serving requests until the kernel has scheduled that one.
+    """
+    processes = send_stop_to_tree(pid)
+
+    def check_stopped():
+        # A process that somebody else has resumed gets the signal again.
+        running_processes = list(filter(has_running_thread, processes))
+        send_signal(running_processes, signal.SIGSTOP)
+        return not running_processes
+
+    wait_until(check_stopped, f"the stop of process {pid} and its descendants", interval=0.002)
     return processes
 
 
@@ -63,7 +89,7 @@ def resume_processes(processes):
 
 def kill_trees(pids):
     """Kills the processes and their descendants, and waits until they have exited."""
-    processes = [process for pid in pids for process in freeze_tree(pid)]
+    processes = [process for pid in pids for process in send_stop_to_tree(pid)]
     send_signal(processes, signal.SIGKILL)
     wait_until(lambda: not any(map(is_running, processes)), f"the exit of processes {pids}", interval=0.005)
 

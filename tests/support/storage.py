@@ -27,16 +27,16 @@ def get_storage_statistics(connection):
     return dict(connection.execute("SELECT * FROM baton.get_storage_statistics()").fetchall())
 
 
-def evict_pages(connection, *relations, last_fork=3):
-    """Evicts every unpinned page of the relations. Needs a superuser and the extension pg_buffercache."""
+def evict_pages(connection, *relations, last_fork=3, skips_pinned=True):
+    """Evicts the pages of the relations. Needs a superuser and the extension pg_buffercache."""
     buffers = """FROM pg_buffercache
                  WHERE relfilenode IN (SELECT pg_relation_filenode(unnest(%s::regclass[])))
                    AND reldatabase = (SELECT oid FROM pg_database WHERE datname = current_database())
-                   AND relforknumber <= %s AND pinning_backends = 0"""
+                   AND relforknumber <= %s AND (pinning_backends = 0 OR NOT %s)"""
 
     def evict_buffers():
         statement = f"SELECT bool_and(pg_buffercache_evict(bufferid)) IS NOT FALSE {buffers}"
-        return get_value(connection, statement, [list(relations), last_fork])
+        return get_value(connection, statement, [list(relations), last_fork, skips_pinned])
 
     wait_until(evict_buffers, f"the eviction of {relations}")
 

@@ -88,7 +88,7 @@ def test_failed_read_during_invalidation_leaves_no_aborted_definition(cluster, c
     connection.execute(f"BEGIN; {attach}; ROLLBACK")
     connection.execute(f"{begin}; SELECT FROM item; SELECT FROM new_item; SET LOCAL baton.pageserver_timeout = '300ms'")
     with cluster.connect("depot", admin=True) as other:
-        evict_pages(other, "pg_policy")
+        evict_pages(other, "pg_policy", skips_pinned=False)
 
     with freeze_pageservers(cluster), pytest.raises(errors.IoError):
         connection.execute(attach)
@@ -106,7 +106,7 @@ def test_concurrent_detach_waits_for_a_pageserver_after_its_first_commit(cluster
         result = executor.submit(connection.execute, "ALTER TABLE item DETACH PARTITION old_item CONCURRENTLY")
         query = "SELECT count(*) FROM pg_locks WHERE NOT granted AND locktype = 'virtualxid'"
         wait_until(lambda: get_value(reader, query), "DETACH PARTITION to wait for the reader")
-        evict_pages(reader, "pg_inherits")
+        evict_pages(reader, "pg_inherits", skips_pinned=False)
         with freeze_pageservers(cluster):
             reader.execute("ROLLBACK")
             with pytest.raises(TimeoutError):
