@@ -6,7 +6,7 @@ from dataclasses import dataclass
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from urllib.parse import parse_qsl, unquote, urlsplit
 
-PAGE_SIZE = 3
+PAGE_SIZE = 1
 
 
 @dataclass
@@ -31,7 +31,9 @@ class Handler(BaseHTTPRequestHandler):
 
     def parse_path(self):
         url = urlsplit(self.path)
-        return unquote(url.path).removeprefix("/copy").lstrip("/"), dict(parse_qsl(url.query, keep_blank_values=True))
+        bucket_name, _, key = unquote(url.path).removeprefix("/").partition("/")
+        assert bucket_name == "copy", self.path
+        return key, dict(parse_qsl(url.query, keep_blank_values=True))
 
     def do_GET(self):
         key, query = self.parse_path()

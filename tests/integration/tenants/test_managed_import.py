@@ -252,6 +252,22 @@ def test_checksums_are_of_one_position_while_the_source_is_written(start_source)
     assert execute_on(source.provider_url, LIST_IMPORT_OBJECTS) == []
 
 
+def go_back_with_late_change(source, statement):
+    """Runs the statement in the tenant between the first checks of `--back` and its write block. Returns the error."""
+    command = [BATON, "--dir", source.cluster.directory, "tenant", "cutover", "depot", "--back", "--from", source.url]
+    with psycopg.connect(source.provider_url) as blocker:
+        # The lock stops the source's subscription, which the command awaits after its first checks.
+        blocker.execute("LOCK pgbench_branches IN SHARE MODE")
+        source.query_tenant("UPDATE pgbench_branches SET bbalance = bbalance")
+        with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as cutover:
+            assert any(line.startswith("lag:") for line in cutover.stderr)
+            source.query_tenant(statement)
+            blocker.rollback()
+            message = cutover.stderr.read()
+    assert cutover.returncode == 1, message
+    return message
+
+
 @pytest.mark.parametrize("is_superuser", [False, True])
 def test_reverse_replication_lets_the_clients_go_back(shared_cluster, start_source, is_superuser):
     source = start_source(is_version_15=is_superuser, wal_retrieve_retry_interval="200ms")
@@ -284,6 +300,11 @@ def test_reverse_replication_lets_the_clients_go_back(shared_cluster, start_sour
         assert "the source lacks the rows of public.later" in message and "stopping writes" not in message
         source.query_tenant("DROP TABLE later; SELECT lo_create(7)")
         assert "has 1 large objects" in source.get_refusal("cutover", "--back")
+        source.query_tenant("SELECT lo_unlink(7)")
+        message = go_back_with_late_change(source, "CREATE TABLE later ()")
+        assert "own settings again: the source lacks the rows of public.later" in message
+        source.query_tenant("DROP TABLE later")
+        assert "own settings again: the tenant has 1 large" in go_back_with_late_change(source, "SELECT lo_create(7)")
         source.query_tenant("SELECT lo_unlink(7)")
         assert "the source has all data" in source.run("cutover", "--back").stderr
 

@@ -145,7 +145,7 @@ class Schedule {
   /// A request without a key has no request_hash, and its id is never sent again.
   void submit_request() {
     if (world_.draw_percent(30)) return send_request(draw_request());
-    if (requests_.empty() || world_.draw_percent(85))
+    if (requests_.empty() || world_.draw_percent(78))
       requests_.emplace_back(draw_request()).set_request_hash("hash");
     if (world_.draw_percent(10)) send_request(draw_element(requests_));
     send_request(requests_.back());
