@@ -76,6 +76,15 @@ TEST_F(IngesterTest, TermStartKeepsAnUncommittedRelationThatARelationMapMayName)
   EXPECT_EQ(get_size(KeyKind::kMainFork), 0);
 }
 
+TEST_F(IngesterTest, TermStartDropsAnUncommittedRelationThatARelationMapOmits) {
+  create_relation(/*xid=*/1000);
+  const std::array<uint32_t, 4> update = {kLocator.dbOid, kLocator.spcOid, sizeof(Oid),
+                                          kLocator.relNumber + 1};
+  timeline_.add_record(RM_RELMAP_ID, XLOG_RELMAP_UPDATE, encode_struct(update), /*xid=*/1001);
+  timeline_.start_term();
+  EXPECT_EQ(get_size(KeyKind::kMainFork), std::nullopt);
+}
+
 TEST_F(IngesterTest, RestoredSnapshotsYieldSameVersions) {
   const std::string wal = timeline_.run_term(kMixedWorkload).wal;
   auto ingester = *Ingester::restore(timeline_.get_ingester().make_snapshot());

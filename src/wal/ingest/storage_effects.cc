@@ -90,10 +90,13 @@ void RecordEffects::apply_tablespace_record() {
 void RecordEffects::update_relation_map() {
   const auto database = reader_.read_value<Oid>();
   const auto tablespace = reader_.read_value<Oid>();
-  // The map takes effect, with the relations that it names, even if its transaction never commits.
-  state_.uncommitted_relations.remove_database(database);
-  state_.cluster.files[get_database_path(tablespace, database) + "pg_filenode.map"] =
-      reader_.read_counted_array(1);
+  const std::string_view relation_map = reader_.read_counted_array(1);
+  // The map takes effect, with the relations that it names, even if its transaction never commits. Its layout
+  // is private to PostgreSQL, so each of its 32-bit values counts as a relation number.
+  for_each_value<RelFileNumber>(relation_map, [&](RelFileNumber relation) {
+    state_.uncommitted_relations.remove_relation(database, relation);
+  });
+  state_.cluster.files[get_database_path(tablespace, database) + "pg_filenode.map"] = relation_map;
 }
 
 }  // namespace baton::wal

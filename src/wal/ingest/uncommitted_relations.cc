@@ -2,8 +2,10 @@
 
 namespace baton::wal {
 
-void UncommittedRelations::remove_database(uint32_t database) {
-  std::erase_if(forks_by_xid_, [&](const auto& entry) { return entry.second.database == database; });
+void UncommittedRelations::remove_relation(uint32_t database, uint32_t relation) {
+  std::erase_if(forks_by_xid_, [&](const auto& entry) {
+    return entry.second.database == database && entry.second.relation == relation;
+  });
 }
 
 std::vector<PageKey> UncommittedRelations::take_relations() {

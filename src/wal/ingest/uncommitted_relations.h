@@ -16,8 +16,8 @@ class UncommittedRelations {
   void add_relation(uint32_t xid, const PageKey& fork) { forks_by_xid_.emplace(xid, fork); }
   /// Forgets the relations of `xid`, which has committed, aborted or been prepared.
   void remove_transaction(uint32_t xid) { forks_by_xid_.erase(xid); }
-  /// Forgets the relations of `database`; 0 is the shared catalogs.
-  void remove_database(uint32_t database);
+  /// Forgets one relation of `database`; 0 is the shared catalogs.
+  void remove_relation(uint32_t database, uint32_t relation);
   /// Returns and forgets a fork of every relation.
   std::vector<PageKey> take_relations();
 

@@ -50,6 +50,18 @@ def test_relations_of_open_transactions_are_dropped(shop, wipes_pageservers):
         connection.close()
 
 
+def test_catalog_rewrite_keeps_no_relation_of_another_transaction(shop):
+    shop.query("VACUUM FULL pg_proc", name="shop")
+    [(initial_bytes,)] = shop.query(DATABASE_SIZE, name="shop")
+    connection = shop.connect("shop")
+    connection.execute("BEGIN; CREATE INDEX ON item (id)")
+    shop.query("VACUUM FULL pg_proc", name="shop")
+    flush_and_crash(shop, wipes_pageservers=False)
+    connection.close()
+    assert shop.query(DATABASE_SIZE, name="shop")[0][0] < initial_bytes + TOLERANCE_BYTES
+    assert shop.query("SELECT count(*) > 3000 FROM pg_proc", name="shop") == [(True,)]
+
+
 @pytest.mark.parametrize("wipes_pageservers", [False, True])
 def test_committed_prepared_and_rewritten_relations_survive(shop, wipes_pageservers):
     with shop.connect("shop", admin=True) as connection:
