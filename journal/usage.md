@@ -7,7 +7,7 @@ happens exactly once across changes of the leader. Hourly records of 3,000 tenan
 is a listing of the tenant's prefixes: manifests omit the WAL, and list a shared layer for each branch.
 
 **Quota.** A periodic check by the controller lets a bulk load exceed the quota by seconds of writing. The compute therefore checks each
-extension against one page server measurement plus its own later extensions, and measures again only at the limit after a drop. The first
+extension against one page server measurement plus its own later extensions, and measures again only at the limit, after a drop or a second. The first
 version counted one block per `smgrextend`, but `CREATE DATABASE` extends a whole relation by writing its last block.
 
 **Statements.** Preloading `pg_stat_statements` for all tenants would add a fingerprint, a shared lock and a spinlock to each statement.

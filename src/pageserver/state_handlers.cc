@@ -166,7 +166,7 @@ class StateHandlers {
     CO_RETURN_IF_ERROR(co_await run_on_timeline(key, lsn, [&](TimelinePtr timeline) -> Task<Status> {
       CO_RETURN_IF_ERROR(co_await wait_for_ingester(timeline, lsn));
       size.set_block_count(
-          timeline->ingester->get_database_block_count(request.database(), request.tablespace()));
+          timeline->ingester->get_logged_block_count(request.database(), request.tablespace()));
       size.set_fork_count(
           timeline->ingester->get_database_fork_count(request.database(), request.tablespace()));
       co_return OkStatus();

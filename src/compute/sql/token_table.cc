@@ -7,7 +7,7 @@
 #include <string_view>
 #include <utility>
 
-#include "compute/storage/storage_quota.h"
+#include "compute/storage/write_purpose.h"
 
 extern "C" {
 #include "access/genam.h"
@@ -39,9 +39,9 @@ ItemPointerData insert_row(Relation table, text* token, bool is_committed,
   bool is_null[lengthof(values)] = {};
   HeapTuple row = heap_form_tuple(RelationGetDescr(table), values, is_null);
   // A client must be able to resolve an outcome, and to tag a deletion.
-  set_storage_quota_exemption(true);
+  override_write_purpose(is_committed ? WritePurpose::kTransactionTag : WritePurpose::kOutcome);
   CatalogTupleInsert(table, row);
-  set_storage_quota_exemption(false);
+  override_write_purpose(std::nullopt);
   const ItemPointerData row_id = row->t_self;
   heap_freetuple(row);
   return row_id;

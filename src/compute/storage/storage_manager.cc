@@ -155,6 +155,7 @@ void create_fork(SMgrRelation relation, ForkNumber fork_number, bool is_redo) {
   } else {
     TablespaceCreateDbspace(fork.tablespace, fork.database, is_redo);
     record_creation(fork, get_change_lsn());
+    record_storage_creation(fork);
   }
   if (fork_number == INIT_FORKNUM) record_unlogged_creation();
 }
@@ -206,7 +207,8 @@ void extend_with_page(SMgrRelation relation, ForkNumber fork_number, BlockNumber
   // CREATE DATABASE and hash indexes write only the last block of an extension.
   const std::optional<ForkSize> size = storage.size_cache->find_size(fork);
   const BlockNumber added_block_count = 1 + (size ? block - std::min(block, size->block_count) : 0);
-  if (fork_number == MAIN_FORKNUM) check_storage_quota(added_block_count);
+  if (fork_number == MAIN_FORKNUM)
+    check_storage_quota(fork, block + 1 - added_block_count, added_block_count);
   const Lsn lsn = get_page_lsn(page);
   store_page(fork, block, page, lsn);
   if (lsn.value > GistBuildLSN) {
@@ -223,7 +225,7 @@ void extend_with_zeros(SMgrRelation relation, ForkNumber fork_number, BlockNumbe
   if (is_local(relation)) return mdzeroextend(relation, fork_number, block, block_count, skip_fsync);
   const ForkId fork = make_fork_id(relation, fork_number);
   check_block_count(fork, uint64_t{block} + block_count);
-  if (fork_number == MAIN_FORKNUM) check_storage_quota(block_count);
+  if (fork_number == MAIN_FORKNUM) check_storage_quota(fork, block, block_count);
   extend_fork(fork, block + block_count);
   record_storage_growth(block_count);
 }
@@ -308,9 +310,24 @@ void truncate_fork(SMgrRelation relation, ForkNumber fork_number, BlockNumber ol
   remove_spilled_pages(fork, block_count, InvalidBlockNumber, ERROR);
 }
 
+/// Page servers omit unlogged relations from a size, and PostgreSQL finds only those that have local files.
+uint64_t count_saved_blocks(Oid database, Oid tablespace) {
+  uint64_t total_block_count = 0;
+  for (const auto& [id, block_count] : get_saved_block_counts()) {
+    const RelFileLocator locator = {id[0], id[1], id[2]};
+    if ((database == InvalidOid || database == locator.dbOid) &&
+        (tablespace == InvalidOid || tablespace == locator.spcOid) &&
+        !has_local_files({locator, INVALID_PROC_NUMBER}) &&
+        is_inherited_unlogged_relation(make_fork_id(locator, MAIN_FORKNUM)))
+      total_block_count += block_count;
+  }
+  return total_block_count;
+}
+
 SMgrUsage get_usage(Oid database, Oid tablespace) {
   const StorageUsage usage = fetch_storage_usage(database, tablespace);
-  return {static_cast<int64>(usage.block_count * BLCKSZ), static_cast<int64>(usage.fork_count)};
+  const uint64_t block_count = usage.block_count + count_saved_blocks(database, tablespace);
+  return {static_cast<int64>(block_count * BLCKSZ), static_cast<int64>(usage.fork_count)};
 }
 
 // No local file outlives the compute, so nothing is synced.

@@ -210,6 +210,10 @@ uint64_t Ingester::get_database_block_count(uint32_t database, uint32_t tablespa
   return implementation_->state.relation_sizes.get_usage(database, tablespace).block_count;
 }
 
+uint64_t Ingester::get_logged_block_count(uint32_t database, uint32_t tablespace) const {
+  return implementation_->state.relation_sizes.get_usage(database, tablespace).logged_block_count;
+}
+
 uint64_t Ingester::get_database_fork_count(uint32_t database, uint32_t tablespace) const {
   return implementation_->state.relation_sizes.get_usage(database, tablespace).fork_count;
 }

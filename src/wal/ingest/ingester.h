@@ -61,6 +61,8 @@ class Ingester {
   [[nodiscard]] std::optional<uint32_t> get_relation_size(const PageKey& page) const;
   /// 0 matches every database or tablespace.
   [[nodiscard]] uint64_t get_database_block_count(uint32_t database, uint32_t tablespace) const;
+  /// Omits unlogged relations, whose saved pages outlast the term that empties them.
+  [[nodiscard]] uint64_t get_logged_block_count(uint32_t database, uint32_t tablespace) const;
   [[nodiscard]] uint64_t get_database_fork_count(uint32_t database, uint32_t tablespace) const;
 
   /// Returns the content of a file of the start-up archive that has no pages, or an empty string.

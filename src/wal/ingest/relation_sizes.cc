@@ -47,6 +47,7 @@ StorageUsage RelationSizes::get_usage(uint32_t database, uint32_t tablespace) co
     for (const uint32_t stored_size : sizes) {
       if (stored_size == 0) continue;
       usage.block_count += stored_size - 1;
+      if (sizes[static_cast<size_t>(KeyKind::kInitFork)] == 0) usage.logged_block_count += stored_size - 1;
       ++usage.fork_count;
     }
   }

@@ -20,6 +20,8 @@ struct ForkSize {
 struct StorageUsage {
   uint64_t block_count = 0;
   uint64_t fork_count = 0;
+  /// The part of block_count in relations without an init fork.
+  uint64_t logged_block_count = 0;
 };
 
 /// The block count of every fork of a timeline. Each change is also emitted as a kRelationSize version.
