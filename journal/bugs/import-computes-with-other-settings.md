@@ -34,6 +34,14 @@ A second tester (a model) broke the first version of this fix:
 - The database's defaults overrode a later `tenant set`. The values are now settings of the tenant, except for custom parameters and those
   that affect the restore's statements, which the import names.
 
+A third tester (a model) broke the second version:
+
+- The index check gave an unset parameter the empty text instead of NULL, and so both accepted and refused indexes wrongly.
+- An option of the URL hid each parameter whose name is a part of its own, and was not used for a parameter of an extension.
+- With `PGSERVICE`, the service's `options` overrode the environment of `pg_restore`, which then lacked the settings and recorded passwords.
+- A value that a login trigger gave the role of `--from` became a default for all roles.
+- The index check tried only ten values of a custom parameter. That limit now holds only if no function that an index can call names it.
+
 ## Cost
 
 Imported tenants have the defaults of the source's server. Each generated column is scanned in both databases. A value that another version or

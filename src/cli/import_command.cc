@@ -60,11 +60,15 @@ constexpr const char* kLocaleQuery = R"(
              AND to_jsonb(d) @> '{"datlocprovider": "b", "datlocale": "C.UTF-8"}'))";
 
 /// Returns this process's environment with the `parameters` that can hold secrets, and removes those. Other
-/// users can read a process's arguments, but not its environment.
-std::vector<std::string> move_secrets_to_environment(ConnectionParameters& parameters) {
+/// users can read a process's arguments, but not its environment. A service file overrides the environment,
+/// so the tenant gets none, and the source keeps the options that the user's own arguments show.
+std::vector<std::string> move_secrets_to_environment(ConnectionParameters& parameters, bool is_tenant) {
   std::vector<std::string> environment;
-  for (char** entry = environ; *entry != nullptr; ++entry) environment.emplace_back(*entry);
+  for (char** entry = environ; *entry != nullptr; ++entry) {
+    if (!is_tenant || !absl::StartsWith(*entry, "PGSERVICE=")) environment.emplace_back(*entry);
+  }
   for (const std::string keyword : {"password", "options"}) {
+    if (keyword == "options" && !is_tenant) continue;
     const auto parameter = parameters.extract(keyword);
     if (!parameter) continue;
     const std::string prefix = "PG" + absl::AsciiStrToUpper(keyword) + "=";
@@ -111,10 +115,10 @@ Status run_client_program(const std::string& program, std::vector<std::string> a
   return make_error(StatusCode::kAborted, "{} failed: {}", program, errors);
 }
 
-Status run_with_progress(const std::string& program, const std::string& url,
+Status run_with_progress(const std::string& program, const std::string& url, bool is_tenant,
                          std::vector<std::string> arguments) {
   ASSIGN_OR_RETURN(ConnectionParameters parameters, parse_connection_url(url));
-  const std::vector<std::string> environment = move_secrets_to_environment(parameters);
+  const std::vector<std::string> environment = move_secrets_to_environment(parameters, is_tenant);
   arguments.insert(arguments.begin(),
                    {"--verbose", "--no-password", "--dbname=" + format_connection_string(parameters)});
   return run_client_program(program, std::move(arguments), environment);
@@ -205,7 +209,7 @@ Status restore_dump(const SourceDatabase& source_database, const std::string& ur
     arguments.insert(arguments.end(),
                      {"--use-list=" + list_path.string(), "--exit-on-error", "--enable-row-security",
                       "--no-tablespaces", "--no-subscriptions", "--no-publications", dump.directory});
-    return run_with_progress("pg_restore", target_url, std::move(arguments));
+    return run_with_progress("pg_restore", target_url, /*is_tenant=*/true, std::move(arguments));
   };
   ASSIGN_OR_RETURN(const RestoreLists lists, write_restore_lists(source_database, dump));
   // In a single run, a job could create a partitioned table's trigger before another one has copied its rows.
@@ -243,7 +247,7 @@ Status dump_source(const SourceDatabase& source_database, const std::string& sna
     SELECT EXISTS (SELECT FROM pg_partitioned_table JOIN pg_opclass c ON c.oid = ANY (partclass)
                      JOIN pg_type t ON opcintype = t.oid WHERE partstrat = 'h' AND typtype = 'p'))"));
   if (hashes_containers == "t") arguments.emplace_back("--load-via-partition-root");
-  return run_with_progress("pg_dump", source_database.get_url(), std::move(arguments));
+  return run_with_progress("pg_dump", source_database.get_url(), /*is_tenant=*/false, std::move(arguments));
 }
 
 bool has_setting(const proto::TenantRecord& tenant, const std::string& name) {

@@ -3,9 +3,12 @@
 #include <absl/strings/ascii.h>
 #include <absl/strings/match.h>
 #include <absl/strings/str_replace.h>
+#include <absl/strings/str_split.h>
+#include <absl/strings/strip.h>
 
 #include <algorithm>
 #include <nlohmann/json.hpp>
+#include <set>
 
 #include "importer/contents.h"
 #include "importer/schema.h"
@@ -30,13 +33,14 @@ constexpr const char* kParameterNamesQuery = R"(
     WHERE (match)[1] !~* '^baton(_import)?[.]')";
 
 /// Returns the value of the parameter $1, unless it is an extension's default, and whether the role and the
-/// database set it.
+/// database set it. A custom value that RESET would change is of a login trigger, and counts as the role's.
 constexpr const char* kSourceValueQuery = R"(
   SELECT CASE WHEN $1 !~ '[.]' OR source IS DISTINCT FROM 'default' THEN current_setting($1, true) END,
     source IS DISTINCT FROM 'client' AND EXISTS (
       SELECT FROM pg_db_role_setting JOIN pg_roles r ON setrole = r.oid JOIN pg_database d ON setdatabase IN (0, d.oid),
         unnest(setconfig) AS entry
-      WHERE rolname = session_user AND datname = current_database() AND lower(split_part(entry, '=', 1)) = $1),
+      WHERE rolname = session_user AND datname = current_database() AND lower(split_part(entry, '=', 1)) = $1)
+      OR CASE WHEN name ISNULL THEN current_setting($1, true) <> set_config($1, NULL, true) END,
     source IN ('database', 'global')
   FROM (SELECT) AS one_row LEFT JOIN pg_settings ON lower(name) = $1::text)";
 
@@ -56,17 +60,31 @@ constexpr std::string_view kDependentIndexes = R"(
       SELECT FROM regexp_matches(tree, ':(?:op)?funcid ([0-9]+)', 'g') AS match WHERE (match)[1]::oid >= 16384)))";
 
 /// Returns each one's name, and two queries that hash its entries: in their binary form, which no setting
-/// affects, and as text, because some types have no other.
+/// affects, and as text, because some types have no other. As in PostgreSQL, the expressions run as the
+/// table's owner. A function can undo SET ROLE, but not SECURITY DEFINER.
 constexpr std::string_view kIndexDigestsQuery = R"(
-  SELECT indexrelid::regclass, format(pattern, format('record_send(%s)', entry), rows), format(pattern, entry || '::text', rows)
-  FROM ({}) AS dependent, concat('SELECT sum((''x'' || left(md5(%s), 15))::bit(60)::bigint) FROM %s') AS pattern,
-    format('ROW(%s)', concat_ws(', ', 'ctid', pg_get_expr(indexprs, indrelid))) AS entry,
-    format('ONLY %s WHERE %s', indrelid::regclass, coalesce(pg_get_expr(indpred, indrelid), 'true')) AS source(rows))";
+  SELECT indexrelid::regclass, format(pattern, format('record_send(%s)', entry), name, relname, predicate, relowner::regrole),
+    format(pattern, entry || '::text', name, relname, predicate, relowner::regrole)
+  FROM ({}) AS dependent JOIN pg_class c ON indrelid = c.oid, CAST(indrelid AS regclass) AS name,
+    format('ROW(%s)', concat_ws(', ', '$2', pg_get_expr(indexprs, indrelid))) AS entry,
+    coalesce(pg_get_expr(indpred, indrelid), 'true') AS predicate, concat($$
+      SET LOCAL event_triggers = off;
+      CREATE FUNCTION pg_temp.hash_entry(%2$s, tid) RETURNS bigint SECURITY DEFINER
+        RETURN (SELECT ('x' || left(md5(%1$s), 15))::bit(60)::bigint FROM unnest(ARRAY[$1]) AS %3$I WHERE %4$s);
+      ALTER FUNCTION pg_temp.hash_entry OWNER TO %5$s;
+      SET TRANSACTION READ ONLY;
+      SELECT sum(pg_temp.hash_entry(indexed.*, ctid)) FROM ONLY %2$s AS indexed$$) AS pattern)";
 
 /// $1 and $2 are JSON objects with the source's values and the tenant's defaults. Returns each distinct
 /// deviation from the former that a session gets, whose it is, and its parameters.
-constexpr const char* kDeviationsQuery = R"(
-  WITH stored(role_id, is_of_database, name, value) AS (
+constexpr std::string_view kDeviationsQuery = R"(
+  WITH RECURSIVE defined(id, name, text) AS (
+    SELECT oid, lower(proname), lower(pg_get_functiondef(oid)) FROM pg_proc WHERE oid >= 16384 AND prokind = 'f' AND probin ISNULL),
+  called AS (
+    SELECT defined.* FROM defined JOIN pg_depend ON (refclassid, refobjid) = ('pg_proc'::regclass, id)
+    WHERE classid = 'pg_class'::regclass AND objid IN (SELECT indexrelid FROM ({}) AS dependent)
+    UNION SELECT defined.* FROM called JOIN defined ON strpos(called.text, defined.name) > 0),
+  stored(role_id, is_of_database, name, value) AS (
     SELECT setrole, setdatabase <> 0, lower(split_part(entry, '=', 1)), substr(entry, strpos(entry, '=') + 1)
     FROM pg_db_role_setting JOIN pg_database d ON setdatabase IN (0, d.oid), unnest(setconfig) AS entry
     WHERE datname = current_database())
@@ -77,18 +95,37 @@ constexpr const char* kDeviationsQuery = R"(
       SELECT jsonb_object_agg(key, effective_value), string_agg(key, ', ') FROM jsonb_each_text($1::jsonb) AS source,
         coalesce((SELECT s.value FROM stored s WHERE name = key AND role_id IN (0, id)
                   ORDER BY role_id DESC, is_of_database DESC LIMIT 1), $2::jsonb ->> key) AS effective_value
-      WHERE effective_value <> source.value) AS settings(deviation, names)
+      WHERE effective_value IS DISTINCT FROM source.value) AS settings(deviation, names)
   WHERE deviation NOTNULL GROUP BY deviation, names) AS deviations
-  -- Each of thousands of roles can have its own value of a custom parameter.
-  WHERE ordinal <= 10 OR names ~ '(^| )[a-z_]+(,|$)')";
+  -- Each of thousands of roles can have its own value of a custom parameter that no function of an index names.
+  WHERE ordinal <= 10 OR names ~ '(^| )[a-z_]+(,|$)'
+    OR EXISTS (SELECT FROM called, string_to_table(names, ', ') AS parameter WHERE strpos(text, parameter) > 0))";
 
 /// Like a login, this skips an invalid value.
 constexpr const char* kApplySettings = R"(
   DO $$ DECLARE setting record; BEGIN
-    FOR setting IN SELECT * FROM jsonb_each_text(current_setting('baton_import.settings')::jsonb) LOOP
+    FOR setting IN SELECT * FROM jsonb_each_text(current_setting('baton_import.settings')::jsonb) WHERE value NOTNULL LOOP
       BEGIN PERFORM set_config(setting.key, setting.value, false); EXCEPTION WHEN OTHERS THEN END;
     END LOOP;
   END $$)";
+
+/// Unlike a parameter of an extension, such a one can grant access.
+bool is_application_parameter(const std::string& name) {
+  return absl::StrContains(name, '.') &&
+         std::ranges::none_of(std::array{"plpgsql.", "pg_trgm.", "hnsw.", "ivfflat."},
+                              [&](std::string_view prefix) { return name.starts_with(prefix); });
+}
+
+/// Returns the parameters that the options of the connection set, also through PGOPTIONS or a service file.
+std::set<std::string> list_client_parameters(const PGconn* connection) {
+  std::set<std::string> names;
+  for (absl::string_view word : absl::StrSplit(PQoptions(connection), absl::ByAnyChar(" \t\n\r\f\v"))) {
+    if (!absl::ConsumePrefix(&word, "--")) absl::ConsumePrefix(&word, "-c");
+    // The server reads a hyphen in a name as an underscore.
+    names.insert(absl::StrReplaceAll(absl::AsciiStrToLower(word.substr(0, word.find('='))), {{"-", "_"}}));
+  }
+  return names;
+}
 
 StatusOr<bool> accepts_value(PGconn* tenant, const std::string& name, const std::string& value) {
   const Status status = run_statement(tenant, "SELECT set_config($1, $2, true)", {name, value}).status();
@@ -152,7 +189,7 @@ StatusOr<std::vector<std::string>> compute_index_digests(const std::string& tena
   for (int row = 0; row < PQntuples(indexes); ++row) {
     StatusOr<std::string> digest;
     for (int column = 1; column < PQnfields(indexes) && !digest.ok(); ++column) {
-      RETURN_IF_ERROR(begin_snapshot(tenant.get(), snapshot_name));
+      RETURN_IF_ERROR(begin_snapshot(tenant.get(), snapshot_name, /*is_writable=*/true));
       digest = run_query(tenant.get(), PQgetvalue(indexes, row, column));
       if (!absl::IsInvalidArgument(digest.status())) RETURN_IF_ERROR(digest.status());
       RETURN_IF_ERROR(run_statement(tenant.get(), "ROLLBACK").status());
@@ -182,32 +219,28 @@ StatusOr<SourceSettings> SourceSettings::read(const SourceDatabase& source_datab
                             "OR EXISTS ({})",
                             kDependentIndexes)));
   result.has_dependent_results_ = has_function_columns || has_views_or_indexes == "t";
-  // Includes PGOPTIONS and a service file. The server reads a hyphen in a name as an underscore.
-  const std::string client_options =
-      absl::StrReplaceAll(absl::AsciiStrToLower(PQoptions(source.get())), {{"-", "_"}});
+  const std::set<std::string> client_names = list_client_parameters(source.get());
   for (const std::string& name : names) {
     const bool is_custom = name.find('.') != std::string::npos;
     const StatusOr<QueryResult> row = run_statement(source.get(), kSourceValueQuery, {name});
-    const StatusOr<std::string> tenant_value =
-        run_query(tenant.get(), "SELECT current_setting($1, true)", {name});
+    const StatusOr<QueryResult> tenant_row =
+        run_statement(tenant.get(), "SELECT current_setting($1, true)", {name});
     // A function can name a parameter that only superusers can read, or that no session can set.
-    if (is_custom &&
-        (absl::IsInvalidArgument(row.status()) || absl::IsInvalidArgument(tenant_value.status())))
+    if (is_custom && (absl::IsInvalidArgument(row.status()) || absl::IsInvalidArgument(tenant_row.status())))
       continue;
     RETURN_IF_ERROR(row.status());
-    RETURN_IF_ERROR(tenant_value.status());
+    RETURN_IF_ERROR(tenant_row.status());
     Setting setting{.name = name,
                     .value = PQgetvalue(row->get(), 0, 0),
-                    .tenant_value = *tenant_value,
+                    .tenant_value = PQgetvalue(tenant_row->get(), 0, 0),
+                    .is_unset_in_tenant = PQgetisnull(tenant_row->get(), 0, 0) != 0,
                     .is_of_role = *PQgetvalue(row->get(), 0, 1) == 't',
                     .is_of_database = *PQgetvalue(row->get(), 0, 2) == 't'};
-    if (is_custom &&
-        (setting.value.empty() || setting.is_of_role || absl::StrContains(client_options, name))) {
-      result.settings_.push_back({.name = name,
-                                  .value = *tenant_value,
-                                  .tenant_value = *tenant_value,
-                                  .is_of_role = setting.is_of_role,
-                                  .is_copied = false});
+    if ((is_custom && setting.value.empty()) ||
+        (is_application_parameter(name) && (setting.is_of_role || client_names.contains(name)))) {
+      setting.value = setting.tenant_value;
+      setting.is_copied = false;
+      result.settings_.push_back(std::move(setting));
       continue;
     }
     ASSIGN_OR_RETURN(setting.is_available, translate_value(source.get(), tenant.get(), name, setting.value));
@@ -330,13 +363,14 @@ Status SourceSettings::check_indexes(const std::string& tenant_url) const {
   nlohmann::json tenant_values = nlohmann::json::object();
   for (const Setting& setting : settings_) {
     if (!setting.is_available || std::ranges::count(kParserParameters, setting.name) > 0) continue;
-    values[setting.name] = setting.value;
-    tenant_values[setting.name] = setting.tenant_value;
+    tenant_values[setting.name] =
+        setting.is_unset_in_tenant ? nlohmann::json() : nlohmann::json(setting.tenant_value);
+    values[setting.name] = setting.is_copied ? nlohmann::json(setting.value) : tenant_values[setting.name];
   }
   ASSIGN_OR_RETURN(const Session tenant, open_deparse_session(tenant_url));
-  ASSIGN_OR_RETURN(
-      const QueryResult deviations,
-      run_statement(tenant.get(), kDeviationsQuery, {format_json(values), format_json(tenant_values)}));
+  ASSIGN_OR_RETURN(const QueryResult deviations,
+                   run_statement(tenant.get(), fmt::format(kDeviationsQuery, kDependentIndexes),
+                                 {format_json(values), format_json(tenant_values)}));
   if (PQntuples(deviations.get()) == 0) return OkStatus();
   ASSIGN_OR_RETURN(const QueryResult indexes,
                    run_statement(tenant.get(), fmt::format(kIndexDigestsQuery, kDependentIndexes)));

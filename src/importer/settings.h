@@ -48,6 +48,8 @@ class SourceSettings {
     std::string name;
     std::string value;
     std::string tenant_value;
+    /// A custom parameter is then NULL, which differs from an empty `tenant_value`.
+    bool is_unset_in_tenant = false;
     bool is_of_role = false;
     bool is_of_database = false;
     bool is_available = true;

@@ -123,6 +123,24 @@ def test_index_that_depends_on_a_setting_of_a_role_is_refused(shared_cluster):
         assert execute_on(depot.get_tenant_url(), "SHOW timezone") == [("UTC",)]
 
 
+def test_check_of_an_index_runs_its_function_as_the_owner_of_its_table(shared_cluster):
+    schema = """
+        CREATE ROLE courier LOGIN; ALTER ROLE courier SET timezone = 'Asia/Tokyo';
+        CREATE TABLE "%s delivery" (delivered_at timestamptz);
+        INSERT INTO "%s delivery" VALUES ('2026-01-01 22:00Z');
+        ALTER TABLE "%s delivery" OWNER TO courier, ENABLE ROW LEVEL SECURITY, FORCE ROW LEVEL SECURITY;
+        CREATE FUNCTION get_day("%s delivery") RETURNS date IMMUTABLE LANGUAGE plpgsql AS $$ BEGIN
+            BEGIN PERFORM set_config('role', 'none', true); EXCEPTION WHEN insufficient_privilege THEN END;
+            IF current_user <> 'courier' THEN RAISE WARNING 'get_day runs as %', current_user; END IF;
+            RETURN $1.delivered_at::date;
+        END $$;
+        CREATE INDEX delivery_day ON "%s delivery" (get_day("%s delivery"))"""
+    with start_source(shared_cluster) as depot:
+        execute_on(depot.url, schema)
+        message = depot.get_refusal("import")
+    assert "delivery_day has other entries" in message and "get_day runs as" not in message
+
+
 def test_index_that_depends_on_a_setting_of_the_tenant_is_refused(shared_cluster):
     with start_source(shared_cluster) as depot:
         execute_on(depot.url, f"{DAY_INDEX}; INSERT INTO delivery VALUES (1)")
@@ -150,7 +168,7 @@ def test_rows_of_extensions_precede_those_that_need_them(shared_cluster):
             shared_cluster.run("tenant", "delete", "depot", "--purge")
 
 
-@pytest.mark.parametrize("scope", ["role", "url"])
+@pytest.mark.parametrize("scope", ["role", "url", "login_trigger"])
 def test_custom_setting_of_the_importing_role_reaches_no_other_role(shared_cluster, scope):
     with start_source(shared_cluster) as depot:
         execute_on(
@@ -161,6 +179,13 @@ def test_custom_setting_of_the_importing_role_reaches_no_other_role(shared_clust
         )
         if scope == "role":
             execute_on(depot.url, "ALTER ROLE postgres SET app.is_admin = 'on'")
+        elif scope == "login_trigger":
+            execute_on(
+                depot.url,
+                """CREATE FUNCTION mark_admin() RETURNS event_trigger LANGUAGE plpgsql
+                   AS $$ BEGIN IF session_user = 'postgres' THEN SET app.is_admin = 'on'; END IF; END $$;
+                   CREATE EVENT TRIGGER mark_admin ON login EXECUTE FUNCTION mark_admin()""",
+            )
         else:
             depot.url = make_conninfo(depot.url, options="--app.is-admin=on")
         assert "WARNING" not in depot.run("import", "--follow")
@@ -174,9 +199,10 @@ def test_custom_setting_of_the_importing_role_reaches_no_other_role(shared_clust
     "setting, result_type, expression",
     [
         ("app.region = 'jp'", "text", "concat(current_setting('app.region', true), $1::date)"),
+        ("app.region = 'jp'", "bool", "current_setting('app.region', true) ISNULL AND $1 NOTNULL"),
         ("timezone = 'Asia/Tokyo'", "seg", "extract(day FROM $1)::text::seg"),
     ],
-    ids=["parameter_without_default", "type_without_binary_output"],
+    ids=["parameter_without_default", "existence_of_parameter", "type_without_binary_output"],
 )
 def test_index_is_checked_with_each_setting_of_a_role(shared_cluster, setting, result_type, expression):
     with start_source(shared_cluster) as depot:
@@ -189,6 +215,64 @@ def test_index_is_checked_with_each_setting_of_a_role(shared_cluster, setting, r
         )
 
         assert "other entries with the settings of the role clerk" in depot.get_refusal("import")
+
+
+def test_index_is_checked_with_every_value_of_a_parameter_that_its_functions_name(shared_cluster):
+    schema = """
+        CREATE FUNCTION is_turkish() RETURNS bool STABLE RETURN current_setting('app.country', true) = '99';
+        CREATE FUNCTION get_key(text) RETURNS text IMMUTABLE LANGUAGE plpgsql
+            AS $$ BEGIN RETURN CASE WHEN public.is_turkish() THEN $1 ELSE lower($1) END; END $$;
+        CREATE TABLE city AS SELECT 'IZMIR' AS name; CREATE INDEX ON city (get_key(name));"""
+    for code in range(88, 100):
+        schema += f"CREATE ROLE clerk_{code} LOGIN; ALTER ROLE clerk_{code} SET app.country = {code};"
+    with start_source(shared_cluster) as depot:
+        execute_on(depot.url, schema)
+
+        assert "other entries with the settings of the role clerk_99" in depot.get_refusal("import")
+
+
+def test_index_whose_function_has_a_default_for_an_unset_parameter_is_accepted(shared_cluster):
+    with start_source(shared_cluster) as depot:
+        execute_on(
+            depot.url,
+            """CREATE FUNCTION get_prefix(text) RETURNS text IMMUTABLE
+                   RETURN left($1, coalesce(current_setting('app.length', true), '3')::int);
+               CREATE TABLE scan AS SELECT 'parcel' AS label; CREATE INDEX ON scan (get_prefix(label));
+               CREATE ROLE clerk LOGIN; ALTER ROLE clerk SET app.length = 3""",
+        )
+        depot.run("import")
+
+        assert execute_on(depot.get_tenant_url(), "SELECT get_prefix(label) FROM scan") == [("par",)]
+
+
+def test_options_of_the_url_hide_no_other_parameter_and_none_of_an_extension(shared_cluster):
+    with start_source(shared_cluster, **{"depot.fee": "5"}) as depot:
+        depot.url = make_conninfo(depot.url, options="-c depot.fee_currency=EUR --pg_trgm.similarity-threshold=0.8")
+        execute_on(
+            depot.url,
+            """CREATE EXTENSION pg_trgm; CREATE MATERIALIZED VIEW result AS
+               SELECT current_setting('depot.fee', true) AS fee, 'Anita Sharma' % 'Anil Sharma' AS is_similar""",
+        )
+        depot.run("import")
+
+        assert execute_on(depot.get_tenant_url(), "TABLE result") == [("5", False)]
+
+
+def test_service_file_of_the_source_replaces_no_setting_of_the_restore(shared_cluster, tmp_path, monkeypatch):
+    (tmp_path / "services").write_text("[source]\noptions=-c lock_timeout=10min\n")
+    with start_source(shared_cluster, **{"depot.fee": "5"}) as depot:
+        execute_on(
+            depot.url,
+            """CREATE FUNCTION get_fee() RETURNS text IMMUTABLE RETURN current_setting('depot.fee', true);
+               CREATE TABLE parcel (id int, fee text GENERATED ALWAYS AS (get_fee()) STORED);
+               INSERT INTO parcel VALUES (1)""",
+        )
+        with monkeypatch.context() as patch:
+            patch.setitem(CLIENT_ENVIRONMENT, "PGSERVICEFILE", str(tmp_path / "services"))
+            patch.setitem(CLIENT_ENVIRONMENT, "PGSERVICE", "source")
+            depot.run("import")
+
+        assert execute_on(depot.get_tenant_url(), "SELECT fee FROM parcel") == [("5",)]
 
 
 def test_source_that_quotes_all_identifiers_and_lacks_information_schema(shared_cluster):
