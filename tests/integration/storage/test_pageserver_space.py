@@ -168,7 +168,8 @@ def test_space_levels_off_with_short_retention(new_cluster):
 
 def test_lagging_replica_holds_back_expiry_across_a_pageserver_restart(new_cluster):
     cluster = new_cluster
-    timeline = start_with_items(cluster, 8_000, "--retention", "1s", "--replicas", "1")
+    # By default, the agent replaces a replica that is paused for a minute.
+    timeline = start_with_items(cluster, 8_000, "--retention=1s", "--replicas=1", "--set=baton.max_replay_lag=1h")
     with cluster.connect(TENANT, replica=True, admin=True) as replica:
         expected = compute_digest(replica)
         replica.execute("SELECT pg_wal_replay_pause()")
