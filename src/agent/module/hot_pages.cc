@@ -25,6 +25,7 @@ extern "C" {
 #include <storage/buf_internals.h>
 #include <storage/dsm.h>
 #include <storage/lmgr.h>
+#include <storage/proc.h>
 #include <storage/read_stream.h>
 #include <tcop/tcopprot.h>
 #include <utils/memutils.h>
@@ -276,6 +277,9 @@ void run_prewarm_worker(Datum segment_handle) {
   BackgroundWorkerUnblockSignals();
   auto* state = static_cast<PrewarmState*>(dsm_segment_address(dsm_attach(DatumGetUInt32(segment_handle))));
   const std::span<Extent> extents = state->get_extents();
+  // As with autovacuum, a statement that needs the database for itself, or one of its locks, ends this
+  // worker.
+  MyProc->statusFlags |= PROC_IS_AUTOVACUUM;
   BackgroundWorkerInitializeConnectionByOid(get_busiest_database(extents), InvalidOid, 0);
   bool is_throttled = false;
   // Prewarming never evicts a page.
