@@ -15,6 +15,7 @@
 extern "C" {
 #include "access/xact.h"
 #include "access/xlogrecovery.h"
+#include "catalog/pg_type_d.h"
 #include "executor/executor.h"
 #include "nodes/nodeFuncs.h"
 #include "storage/proc.h"
@@ -22,6 +23,7 @@ extern "C" {
 #include "tcop/utility.h"
 #include "utils/inval.h"
 #include "utils/pg_lsn.h"
+#include "utils/snapmgr.h"
 
 PG_FUNCTION_INFO_V1(baton_get_term);
 PG_FUNCTION_INFO_V1(baton_get_session_lsn);
@@ -48,19 +50,55 @@ bool contains_node(Node* node, void* expected_node) {
          (node == expected_node || expression_tree_walker_impl(node, contains_node, expected_node));
 }
 
-/// Returns whether the client's statement is a SELECT of one value, which `call` computes.
-bool is_only_call_of_statement(Node* call) {
-  if (ActivePortal == nullptr || ActivePortal->strategy != PORTAL_ONE_SELECT) return false;
+/// Returns the plan of the client's statement if that is a SELECT of one value, which `call` computes.
+Plan* find_plan_of_only_call(Node* call) {
+  if (ActivePortal == nullptr || ActivePortal->strategy != PORTAL_ONE_SELECT) return nullptr;
   Plan* plan = linitial_node(PlannedStmt, ActivePortal->stmts)->planTree;
-  if (list_length(plan->targetlist) > 1 || plan->lefttree != nullptr) return false;
+  if (list_length(plan->targetlist) > 1 || plan->lefttree != nullptr) return nullptr;
   List* expressions = IsA(plan, FunctionScan) ? castNode(FunctionScan, plan)->functions : plan->targetlist;
-  return (IsA(plan, Result) || IsA(plan, FunctionScan)) && list_length(expressions) == 1 &&
-         contains_node(reinterpret_cast<Node*>(expressions), call);
+  const bool is_only_call = (IsA(plan, Result) || IsA(plan, FunctionScan)) && list_length(expressions) == 1 &&
+                            contains_node(reinterpret_cast<Node*>(expressions), call);
+  return is_only_call ? plan : nullptr;
+}
+
+/// Returns whether evaluating `node` can read rows, apart from what precedes the return of `call`.
+bool may_read_after_call(Node* node, void* call) {
+  if (node == nullptr || node == call || IsA(node, Var) || IsA(node, Const)) return false;
+  const bool is_harmless = IsA(node, List) || IsA(node, TargetEntry) || IsA(node, RangeTblFunction) ||
+                           IsA(node, NullTest) ||
+                           (IsA(node, CoerceViaIO) && castNode(CoerceViaIO, node)->resulttype == TEXTOID);
+  return !is_harmless || expression_tree_walker_impl(node, may_read_after_call, call);
+}
+
+/// Returns whether no snapshot that this backend has now is used after `call` returns.
+bool are_snapshots_unused_after(Node* call) {
+  Plan* plan = find_plan_of_only_call(call);
+  // A function's cursor has another text than the client's statement.
+  if (plan == nullptr || plan->qual != NIL || debug_query_string == nullptr ||
+      strcmp(ActivePortal->sourceText, debug_query_string) != 0 ||
+      may_read_after_call(reinterpret_cast<Node*>(plan->targetlist), call) ||
+      (IsA(plan, FunctionScan) &&
+       may_read_after_call(reinterpret_cast<Node*>(castNode(FunctionScan, plan)->functions), call)))
+    return false;
+  InvalidateCatalogSnapshot();
+  // With a transaction snapshot, the transaction ends after this statement.
+  return IsolationUsesXactSnapshot() || ThereAreNoPriorRegisteredSnapshots();
+}
+
+/// Replay stops at a record that removes rows which a backend's xmin protects, until that transaction ends.
+void wait_for_replay_without_snapshot(Lsn lsn) {
+  MyProc->xmin = InvalidTransactionId;
+  // Replay may have found the xmin already. Unless earlier statements hold locks, which it must be able to
+  // cancel, the transaction therefore appears to have ended.
+  const bool hides_transaction = !IsInTransactionBlock(/*isTopLevel=*/true);
+  if (hides_transaction) VirtualXactLockTableCleanup();
+  wait_for_replay(lsn, get_wait_timeout_ms(), ERROR);
+  if (hides_transaction) VirtualXactLockTableInsert({MyProcNumber, MyProc->vxid.lxid});
 }
 
 /// A pipeline's statements share one transaction until its Sync, and in this case one snapshot.
 void end_transaction_after_statement(FunctionCallInfo fcinfo) {
-  if (IsInTransactionBlock(/*isTopLevel=*/true) || !is_only_call_of_statement(fcinfo->flinfo->fn_expr))
+  if (IsInTransactionBlock(/*isTopLevel=*/true) || find_plan_of_only_call(fcinfo->flinfo->fn_expr) == nullptr)
     raise_old_snapshot();
   MyXactFlags |= XACT_FLAGS_NEEDIMMEDIATECOMMIT;
   waited_transaction_id = MyProc->vxid.lxid;
@@ -115,7 +153,11 @@ extern "C" Datum baton_wait_for_lsn(PG_FUNCTION_ARGS) {
   const XLogRecPtr lsn = DatumGetLSN(get_required_argument(fcinfo, "lsn"));
   if (IsolationUsesXactSnapshot()) end_transaction_after_statement(fcinfo);
   if (get_spec().is_replica()) {
-    wait_for_replay(Lsn(lsn), get_wait_timeout_ms(), ERROR);
+    if (get_replayed_lsn() < Lsn(lsn) && are_snapshots_unused_after(fcinfo->flinfo->fn_expr)) {
+      wait_for_replay_without_snapshot(Lsn(lsn));
+    } else {
+      wait_for_replay(Lsn(lsn), get_wait_timeout_ms(), ERROR);
+    }
   } else if (const XLogRecPtr end_lsn = GetXLogInsertRecPtr(); lsn > end_lsn) {
     ereport(ERROR, errcode(ERRCODE_INVALID_PARAMETER_VALUE),
             errmsg("lsn %X/%X is beyond the end of this tenant's WAL at %X/%X", LSN_FORMAT_ARGS(lsn),

@@ -1,0 +1,27 @@
+# baton.wait_for_lsn blocked the replay that it awaited
+
+## Found by
+
+An independent tester (a model), testing replicas.
+
+## Symptom
+
+After a replica had been cut off for 14 s, the call failed with `57P03`, and replay stood still for all sessions meanwhile.
+
+## Cause
+
+The primary had removed rows that the snapshot of the waiting statement could see. Replay waits for such a transaction to end.
+
+## Fix
+
+A statement that consists of the call gives up its xmin while it waits, if the backend has no other snapshot. Outside a transaction block it also
+releases its virtual transaction lock, since replay may have found the xmin just before. A statement that reads rows after the call, or beside an
+open cursor, needs its snapshot and can still conflict, like any query.
+
+## Cost
+
+None.
+
+## Test
+
+`tests/integration/compute/test_replay_wait.py`. Its first test failed without the fix.
