@@ -102,6 +102,16 @@ void mask_pages(Page local, Page remote, BlockNumber block) {
   }
 }
 
+/// A primary can evict a page, and log its hints, between the commit that drops the relation and the removal
+/// of its buffers. Page servers ignore that image, but a replica applies it.
+bool is_dropped_on_replica(const ForkId& fork, Lsn page_lsn) {
+  if (!storage.is_replica) return false;
+  const Lsn lsn = std::max(get_read_lsn(), page_lsn);
+  SizeCall call = {.fork = fork, .position = {lsn, lsn}};
+  fetch_fork_sizes({&call, 1});
+  return !call.size.exists;
+}
+
 }  // namespace
 
 void verify_page(const ForkId& fork, uint32_t block, const void* page) {
@@ -111,6 +121,7 @@ void verify_page(const ForkId& fork, uint32_t block, const void* page) {
   const Lsn lsn(PageGetLSN(local.data));
   if (lsn == Lsn()) return;  // An empty page, which may come back as zeros.
   if (!fetch_page_version(fork, block, lsn, remote.data)) return;
+  if (PageIsNew(remote.data) && is_dropped_on_replica(fork, lsn)) return;
   if (fork.fork != VISIBILITYMAP_FORKNUM) mask_pages(local.data, remote.data, block);
 
   ++storage.shared->counters.pages_verified;

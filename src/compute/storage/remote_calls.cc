@@ -172,6 +172,8 @@ bool await_call(CallId id, const ForkId& fork, bool repeats_refusal) {
       raise_call_error(id, fork, "every page server returned an error");
     if (state == CallState::kSucceeded) record_page_wait(Clock::now() - start_time);
     if (state != CallState::kPending) return state == CallState::kSucceeded;
+    // The other servers may be down.
+    if (repeats_refusal && get_pageserver_client().is_history_expired(id)) return false;
 
     const auto now = Clock::now();
     elapsed += std::min<Clock::duration>(now - std::exchange(step_time, now), kMaxStepDuration);
@@ -223,18 +225,19 @@ StorageUsage fetch_storage_usage(uint32_t database, uint32_t tablespace) {
 
 bool fetch_page_version(const ForkId& fork, uint32_t block, Lsn lsn, char* page) {
   const ReadPosition position = make_read_position(get_start_lsn(), lsn);
-  PageServerClient& client = get_pageserver_client();
-  client.erase_call(single_call_id);
-  const CallId id = single_call_id = start_pages_call(fork, {block, 1}, position, false);
-  if (await_call(id, fork, /*repeats_refusal=*/true)) {
-    ++storage.shared->counters.round_trips;
-    client.get_reply(id).payload.copy(page, kPageSize);
-  } else if (client.is_history_expired(id)) {
-    return false;
-  } else {
-    fetch_pages(fork, {block, 1}, position, false).copy(page, kPageSize);
+  while (true) {
+    PageServerClient& client = get_pageserver_client();
+    client.erase_call(single_call_id);
+    const CallId id = single_call_id = start_pages_call(fork, {block, 1}, position, false);
+    if (await_call(id, fork, /*repeats_refusal=*/true)) {
+      ++storage.shared->counters.round_trips;
+      client.get_reply(id).payload.copy(page, kPageSize);
+      return true;
+    }
+    if (client.is_history_expired(id)) return false;
+    // This raises any other refusal, and returns if a change of the routes has dropped the call.
+    await_call(id, fork);
   }
-  return true;
 }
 
 std::string_view fetch_unmodified_pages(const ForkId& fork, BlockRange blocks) {

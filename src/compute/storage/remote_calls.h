@@ -37,7 +37,7 @@ void fill_position(proto::ReadPosition& message, ReadPosition position);
 /// if the call was erased, as by a route change; the caller then starts another one. Raises an error that
 /// names `fork` if every server refuses the call or none answers within baton.pageserver_timeout. The
 /// timeout does not apply where the transaction can no longer be rolled back. With `repeats_refusal`, a
-/// refusal returns false too.
+/// refusal returns false too, and so does one server's reply that the history has expired.
 bool await_call(PageServerClient::CallId id, const ForkId& fork, bool repeats_refusal = false);
 
 /// While set, `timeout` limits every wait, because the caller catches the error and continues without the

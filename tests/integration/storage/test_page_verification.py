@@ -3,12 +3,14 @@
 import contextlib
 import itertools
 import os
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import psycopg
 import pytest
 
 from support.page_store import MINIMAL_PAGESERVER_OPTIONS
+from support.processes import freeze_tree, resume_processes
 from support.random_workload import create_schema, run_random_steps, summarize_items
 from support.storage import (
     MINIMAL_CACHE_SETTINGS,
@@ -101,5 +103,53 @@ def test_page_older_than_the_history_is_written_unverified(new_cluster):
             return row_id > 1 and get_storage_statistics(connection)["pages_verified"] == verified_count
 
         wait_until(is_old_page_unverified, "the expiry of the history", timeout=120, interval=0.2)
+        new_cluster.stop_node(new_cluster.get_tenant("trial")["pageservers"][1])
         assert get_value(connection, "SELECT count(*) FROM item") == 1000
+        connection.execute("CHECKPOINT")
     check_verified_pages(new_cluster, "trial", min_page_count=1)
+
+
+def test_replica_ignores_hints_that_follow_the_drop_of_their_index(new_cluster):
+    cluster = new_cluster
+    cluster.start()
+    settings = {
+        "baton.verify_pages": "on",
+        "autovacuum": "off",
+        "bgwriter_lru_maxpages": 0,
+        "hot_standby_feedback": "off",
+    }
+    cluster.create_tenant("shop", "--replicas=1", settings=settings)
+    evict_buffers = "SELECT pg_buffercache_evict(bufferid) FROM pg_buffercache WHERE relfilenode = {}"
+    with cluster.connect("shop", admin=True) as evictor, cluster.connect("shop", admin=True) as dropper:
+        evictor.execute("CREATE EXTENSION pg_buffercache; CREATE TABLE item (id int PRIMARY KEY)")
+        evictor.execute("INSERT INTO item SELECT generate_series(1, 3000); DELETE FROM item")
+        index_number = get_value(evictor, "SELECT pg_relation_filenode('item_pkey')")
+        evictor.execute("CREATE EXTENSION pageinspect; SET enable_seqscan = off; SET enable_bitmapscan = off")
+
+        def count_dead_entries():
+            evictor.execute("SELECT FROM item WHERE id > 0")
+            return get_value(evictor, "SELECT dead_items FROM bt_page_stats('item_pkey', 1)")
+
+        wait_until(count_dead_entries, "the hints of the index")
+        # This flushes the WAL of the pages, which their verification would otherwise await.
+        evictor.execute("CREATE TABLE marker ()")
+        dropper.execute("BEGIN; DROP TABLE item")
+        keeper_pids = [node["pid"] for node in cluster.list_nodes("keeper")[:2]]
+        with ThreadPoolExecutor() as executor:
+            processes = [process for pid in keeper_pids for process in freeze_tree(pid)]
+            try:
+                # While the commit waits for its quorum, the leaves are still in shared buffers. A busy machine
+                # may miss that interval or swap the primary, so neither statement has to succeed.
+                for connection, statement in ((dropper, "COMMIT"), (evictor, evict_buffers.format(index_number))):
+                    executor.submit(connection.execute, statement)
+                    time.sleep(0.15)
+            finally:
+                resume_processes(processes)
+    with cluster.connect("shop") as writer:
+        writer.execute("CREATE TABLE last_change ()")
+        lsn = get_value(writer, "SELECT baton.get_session_lsn()")
+
+    with cluster.connect("shop", admin=True, replica=True) as replica:
+        replica.execute(f"SELECT baton.wait_for_lsn('{lsn}')")
+        replica.execute(evict_buffers.format(index_number))
+        assert get_storage_statistics(replica)["page_mismatches"] == 0
