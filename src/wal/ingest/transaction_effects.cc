@@ -28,8 +28,11 @@ std::optional<int64_t> find_transaction_time_us(const Record& record) {
 
 void RecordEffects::apply_transaction_record() {
   if (const std::optional<int64_t> time_us = find_transaction_time_us(record_)) {
+    // A term's first abort records repeat last_commit_time_us, although the WAL before them can be later.
+    const bool is_term_start =
+        (record_.info & XLOG_XACT_OPMASK) == XLOG_XACT_ABORT && *time_us == state_.last_commit_time_us;
+    if (!is_term_start) state_.last_transaction_end_lsn = record_.end_lsn;
     state_.last_commit_time_us = std::max(state_.last_commit_time_us, *time_us);
-    state_.last_transaction_end_lsn = record_.end_lsn;
   }
   switch (record_.info & XLOG_XACT_OPMASK) {
     case XLOG_XACT_COMMIT:

@@ -1,5 +1,7 @@
 """Copy-on-write branches and point-in-time restore."""
 
+import contextlib
+
 import pytest
 
 from support.page_store import (
@@ -80,6 +82,23 @@ def test_branch_at_a_time_omits_later_effects_that_need_no_commit(cluster, is_se
 
     assert cluster.query("SELECT nextval('numbers'), gid FROM pg_prepared_xacts", name="copy") == [(500, "pending")]
     assert cluster.query("SELECT 1", name="copy", dbname="orders", options="-c baton.tenant=copy") == [(1,)]
+
+
+def test_branch_at_a_time_omits_later_effects_before_a_crash(new_cluster):
+    cluster = new_cluster
+    cluster.start()
+    # A commit between that time and the crash would end the branch there.
+    cluster.create_tenant(SOURCE, settings={"autovacuum": "off"})
+    cluster.query("CREATE SEQUENCE counter START 500", name=SOURCE)
+    with contextlib.closing(cluster.connect(SOURCE, autocommit=False, admin=True)) as connection:
+        [(time,)] = connection.execute("SELECT clock_timestamp()::text")
+        connection.execute("SELECT setval('counter', 1), pg_logical_emit_message(false, 'test', '', flush => true)")
+        cluster.wait_for_primary(SOURCE, above_term=cluster.kill_primary(SOURCE))
+    cluster.query("CREATE TABLE later ()", name=SOURCE)
+
+    cluster.run("tenant", "branch", SOURCE, "copy", "--at", time)
+
+    assert cluster.query("SELECT nextval('counter')", name="copy") == [(500,)]
 
 
 def test_branch_at_a_time_needs_no_login_to_the_source(cluster):
