@@ -18,11 +18,14 @@ row only once, possibly in an unpublished transaction. After an initial copy or 
 With `wal_level=logical`, each transaction that has received rows of a source with tokens inserts and deletes a row of `baton.tokens` when
 its commit begins. The protocol is unchanged, so subscribers of the previous release benefit too.
 
+A second tester (a model) of clients and connectors showed that the first version missed `PREPARE TRANSACTION` in an apply worker: only a
+token function registered the callback for it. Every process now has that callback.
+
 ## Cost
 
 One dead row in `baton.tokens` per such transaction, until the next vacuum. Not measured.
 
 ## Test
 
-`test_outcome_is_unknown_behind_a_database_that_has_received_tagged_rows` in `tests/integration/log/test_dumped_tokens.py`. Its three cases
+`test_outcome_is_unknown_behind_a_database_that_has_received_tagged_rows` in `tests/integration/log/test_dumped_tokens.py`. Its four cases
 failed without the fix.

@@ -62,8 +62,6 @@ void begin_token_call(const char* function_name) {
   require_compute();
   PreventCommandDuringRecovery(function_name);
   PreventCommandIfParallelMode(function_name);
-  static bool is_callback_registered = false;
-  if (!std::exchange(is_callback_registered, true)) RegisterXactCallback(handle_transaction_event, nullptr);
 }
 
 text* get_token_argument(FunctionCallInfo fcinfo) {
@@ -192,6 +190,7 @@ int64_t purge_tokens(Datum older_than) {
 }  // namespace
 
 void init_outcomes() {
+  RegisterXactCallback(handle_transaction_event, nullptr);
   DefineCustomStringVariable(kDataLostAfterParameter,
                              "The time after which a restored tenant may have lost commits.",
                              "While it is set, an unknown token has no outcome.", &data_lost_after, "",

@@ -191,10 +191,11 @@ def test_outcome_is_unknown_once_a_subscription_delivers_tagged_rows(shared_clus
     assert get_outcome_after_payment(3, is_tagged=True) == "aborted"
 
 
-@pytest.mark.parametrize("delivery", ["stream", "copy", "dump"])
+@pytest.mark.parametrize("delivery", ["stream", "two_phase", "copy", "dump"])
 def test_outcome_is_unknown_behind_a_database_that_has_received_tagged_rows(shared_cluster, delivery):
     name = f"cascade_{delivery}"
-    shared_cluster.create_tenant(name, settings={"wal_level": "logical", "shared_buffers": "32MB"})
+    settings = {"wal_level": "logical", "shared_buffers": "32MB", "max_prepared_transactions": "4"}
+    shared_cluster.create_tenant(name, settings=settings)
     urls = {role: get_database_url(shared_cluster, role, name, admin=True) for role in ("source", "middle", "target")}
     for role, url in urls.items():
         execute_on(shared_cluster.get_url(name, admin=True), f"CREATE DATABASE {role}")
@@ -202,22 +203,28 @@ def test_outcome_is_unknown_behind_a_database_that_has_received_tagged_rows(shar
             url, "CREATE EXTENSION IF NOT EXISTS baton; CREATE TABLE scan (id int); CREATE TABLE parcel (id int)"
         )
 
-    def subscribe(role, publisher, tables):
+    def subscribe(role, publisher, tables, is_two_phase=False):
         execute_on(urls[publisher], f"CREATE PUBLICATION feed FOR TABLE {tables}")
         execute_on(urls[publisher], f"SELECT pg_create_logical_replication_slot('{role}', 'pgoutput')")
         connection_text = urls[publisher].replace("'", "''")
         execute_on(
             urls[role],
-            f"CREATE SUBSCRIPTION {role} CONNECTION '{connection_text}' PUBLICATION feed WITH (create_slot = false)",
+            f"CREATE SUBSCRIPTION {role} CONNECTION '{connection_text}' PUBLICATION feed "
+            f"WITH (create_slot = false, two_phase = {is_two_phase})",
         )
-        statement = "SELECT bool_and(srsubstate = 'r') FROM pg_subscription_rel"
+        statement = """SELECT bool_and(srsubstate = 'r' AND subtwophasestate <> 'p')
+                       FROM pg_subscription_rel JOIN pg_subscription ON srsubid = oid"""
         wait_until(lambda: execute_on(urls[role], statement) == [(True,)], f"the initial copy of {role}")
 
     subscribe("target", "middle", "parcel")
-    if delivery == "stream":
-        subscribe("middle", "source", "scan, parcel")
+    if delivery in ("stream", "two_phase"):
+        subscribe("middle", "source", "scan, parcel", is_two_phase=delivery == "two_phase")
     for table in ("scan", "parcel"):
-        execute_on(urls["source"], f"INSERT INTO {table} SELECT 1 FROM baton.tag_transaction('{table}')")
+        statement = f"INSERT INTO {table} SELECT 1 FROM baton.tag_transaction('{table}')"
+        if delivery == "two_phase":
+            execute_on(urls["source"], f"BEGIN; {statement}; PREPARE TRANSACTION 'insertion'")
+            statement = "COMMIT PREPARED 'insertion'"
+        execute_on(urls["source"], statement)
     if delivery == "copy":
         subscribe("middle", "source", "scan, parcel")
     if delivery == "dump":
