@@ -7,6 +7,7 @@
 #include <set>
 
 #include "common/units.h"
+#include "pageserver/remote/generation_series.h"
 #include "pageserver/remote/history.h"
 #include "pageserver/remote/manifest_edit.h"
 
@@ -68,9 +69,9 @@ StatusOr<std::optional<proto::Manifest>> read_member_manifest(ObjectStore& objec
 /// Visits the manifest of each ACTIVE member whose name starts with `member_prefix`. A member may pass what
 /// it needs to a new member and then drop it, so the listing is repeated until it shows no unvisited member.
 /// Returns the ACTIVE members.
-StatusOr<std::set<ShardKey>> visit_member_manifests(ObjectStore& objects, TimelineId family,
-                                                    const std::string& member_prefix, int64_t cutoff_time_us,
-                                                    absl::FunctionRef<Status(const proto::Manifest&)> visit) {
+StatusOr<std::set<ShardKey>> visit_member_manifests(
+    ObjectStore& objects, TimelineId family, const std::string& member_prefix, int64_t cutoff_time_us,
+    absl::FunctionRef<Status(const ShardKey&, const proto::Manifest&)> visit) {
   std::set<ShardKey> visited_members;
   std::set<ShardKey> active_members;
   for (bool has_new_member = true; has_new_member;) {
@@ -82,7 +83,7 @@ StatusOr<std::set<ShardKey>> visit_member_manifests(ObjectStore& objects, Timeli
       ASSIGN_OR_RETURN(const auto manifest, read_member_manifest(objects, member, cutoff_time_us));
       if (!manifest) continue;
       active_members.insert(member);
-      RETURN_IF_ERROR(visit(*manifest));
+      RETURN_IF_ERROR(visit(member, *manifest));
     }
   }
   return active_members;
@@ -111,6 +112,23 @@ StatusOr<std::vector<std::string>> list_uploads(ObjectStore& objects, const Shar
     if (object.key != get_manifest_key(to_string(member))) keys.push_back(object.key);
   }
   return keys;
+}
+
+/// Returns whether an earlier manifest of `member`, whose current one has `generation`, may list the object
+/// although the current one never has: one of an earlier series, or of a shard that it was split from.
+bool may_belong_to_missing_manifest(const std::string& object_key, const ShardKey& member,
+                                    uint64_t generation) {
+  const std::optional<ShardKey> writer = parse_shard_key(object_key);
+  if (get_series_start(generation) == 0 || !writer || writer->timeline != member.timeline) return false;
+  if (*writer == member) return parse_object_origin(object_key).generation < get_series_start(generation);
+  return writer->shard.count != 0 && writer->shard.count < member.shard.count &&
+         member.shard.index % writer->shard.count == writer->shard.index;
+}
+
+bool has_unlinked_all(const proto::Manifest& manifest, const std::vector<std::string>& keys) {
+  absl::flat_hash_set<std::string_view> unlinked_keys;
+  for (const proto::UnlinkedObject& object : manifest.unlinked_objects()) unlinked_keys.insert(object.key());
+  return std::ranges::all_of(keys, [&](const std::string& key) { return unlinked_keys.contains(key); });
 }
 
 /// The objects of one deletion, from which those that a member lists are withdrawn.
@@ -145,6 +163,13 @@ class DeletionCandidates {
       for (const std::string& key : get_layer_keys(history->runs())) withdraw_key(key);
     }
     return OkStatus();
+  }
+
+  /// The objects stay until the purge of `member`, whose deletion lists them.
+  void withdraw_objects_of_missing_manifest(const ShardKey& member, uint64_t generation) {
+    std::erase_if(keys_, [&](const std::string& key) {
+      return may_belong_to_missing_manifest(key, member, generation);
+    });
   }
 
   /// Makes the withdrawn layers candidates again and returns true, if there are any and a history object is
@@ -253,7 +278,14 @@ Status remove_unreferenced_objects(ObjectStore& objects, const MemberCheck& chec
   if (keys.empty()) return OkStatus();
   DeletionCandidates candidates(objects);
   for (const std::string& key : keys) RETURN_IF_ERROR(candidates.add_object(key));
-  const auto withdraw_references = std::bind_front(&DeletionCandidates::withdraw_references, &candidates);
+  std::map<ShardKey, uint64_t> generations_by_member;
+  std::optional<TimelineId> replacing_timeline;
+  const auto withdraw_references = [&](const ShardKey& member, const proto::Manifest& manifest) {
+    generations_by_member[member] = manifest.generation();
+    if (get_series_start(manifest.generation()) != 0 && has_unlinked_all(manifest, keys))
+      replacing_timeline = member.timeline;
+    return candidates.withdraw_references(manifest);
+  };
   ASSIGN_OR_RETURN(std::set<ShardKey> active_members,
                    visit_member_manifests(objects, family, {}, cutoff_time_us, withdraw_references));
   // A member may have unlinked a withdrawn layer since, and left it to a member that still listed the history
@@ -263,6 +295,11 @@ Status remove_unreferenced_objects(ObjectStore& objects, const MemberCheck& chec
                      visit_member_manifests(objects, family, {}, cutoff_time_us, withdraw_references));
   }
   if (!candidates.get_keys().empty()) RETURN_IF_ERROR(check_members(family, active_members));
+  // A manifest that replaces a missing one has listed the objects that it unlinks, so those are obsolete.
+  for (const auto& [member, generation] : generations_by_member) {
+    if (member.timeline != replacing_timeline)
+      candidates.withdraw_objects_of_missing_manifest(member, generation);
+  }
   return candidates.remove_objects();
 }
 
@@ -380,7 +417,7 @@ StatusOr<Lsn> find_reclaimed_lsn(ObjectStore& objects, TimelineId family, Timeli
   std::optional<uint64_t> reclaimed_lsn;
   RETURN_IF_ERROR(
       visit_member_manifests(objects, family, fmt::format("{}/", timeline), get_creation_cutoff_time_us(),
-                             [&](const proto::Manifest& manifest) {
+                             [&](const ShardKey&, const proto::Manifest& manifest) {
                                reclaimed_lsn =
                                    std::min(reclaimed_lsn.value_or(UINT64_MAX), manifest.reclaimed_lsn());
                                return OkStatus();

@@ -9,6 +9,7 @@
 #include "common/crypto.h"
 #include "common/file.h"
 #include "common/postgres_version.h"
+#include "pageserver/remote/generation_series.h"
 #include "pageserver/remote/manifest_edit.h"
 
 namespace baton::pageserver {
@@ -16,7 +17,6 @@ namespace {
 
 constexpr const char* kRollbackPayload = "baton/manifest-rollback";
 constexpr const char* kMissingSnapshotPayload = "baton/missing-snapshot";
-constexpr uint64_t kGenerationsPerSeries = 1 << 20;
 /// One page of a listing. A later generation finds the rest.
 constexpr size_t kMaxExpiredOrphanCount = 1000;
 
@@ -320,7 +320,7 @@ StatusOr<uint64_t> find_new_generation_series(ObjectStore& objects, const ShardK
   uint64_t max_generation = 0;
   for (const auto& object : listing)
     max_generation = std::max(max_generation, parse_object_origin(object.key).generation);
-  return (max_generation / kGenerationsPerSeries + 1) * kGenerationsPerSeries;
+  return get_next_series_start(max_generation);
 }
 
 StatusOr<std::vector<std::string>> list_orphaned_objects(ObjectStore& objects, const ShardKey& key,
@@ -332,7 +332,7 @@ StatusOr<std::vector<std::string>> list_orphaned_objects(ObjectStore& objects, c
   }
   absl::flat_hash_set<std::string> known_keys = get_object_keys(manifest);
   for (const auto& object : manifest.unlinked_objects()) known_keys.insert(object.key());
-  const uint64_t first_generation = manifest.generation() / kGenerationsPerSeries * kGenerationsPerSeries;
+  const uint64_t first_generation = get_series_start(manifest.generation());
   std::vector<std::string> orphans;
   for (const auto& object : listing) {
     const uint64_t generation = parse_object_origin(object.key).generation;

@@ -7,6 +7,7 @@
 
 #include "pageserver/remote/branch.h"
 #include "pageserver/remote/family.h"
+#include "pageserver/remote/generation_series.h"
 #include "pageserver/remote/history.h"
 #include "pageserver/remote/intact_runs.h"
 #include "pageserver/remote/layer_copies.h"
@@ -150,6 +151,8 @@ class Restoration {
 
   StatusOr<proto::Manifest> build_manifest(proto::Manifest known, uint64_t generation) {
     known.set_generation(generation);
+    const Lsn known_start_lsn(known.runs(0).end_lsn());
+    RETURN_IF_ERROR(prepend_later_history(known));
     known.mutable_runs()->DeleteSubrange(0, count_runs_in_stored_history(known));
     *known.mutable_unlinked_objects() = stored_.unlinked_objects();
     known.clear_pending_runs();
@@ -162,7 +165,8 @@ class Restoration {
       ASSIGN_OR_RETURN(is_uploaded, upload_layers(runs, generation));
     }
     // Readers use the manifest's runs, which therefore have no gap.
-    const int first_index = find_chain_start(runs, list_chain_ranges(runs).back());
+    const int first_index = std::max(find_chain_start(runs, list_chain_ranges(runs).back()),
+                                     find_base_run(runs, known_start_lsn));
     known.mutable_runs()->Assign(runs.begin() + first_index, runs.end());
     runs.DeleteSubrange(first_index, runs.size() - first_index);
     RETURN_IF_ERROR(adopt_stored_history(runs, known));
@@ -175,9 +179,33 @@ class Restoration {
     return static_cast<int>(std::ranges::find_if(runs, is_first) - runs.begin());
   }
 
+  [[nodiscard]] uint64_t get_stored_history_end_lsn() const {
+    return stored_.history().empty() ? 0 : stored_.history().rbegin()->end_lsn();
+  }
+
+  /// Adds the runs of the history objects of `known` that exist although the stored manifest ends before
+  /// them. Layers that only those list keep their objects, because a copy would double the whole history.
+  Status prepend_later_history(proto::Manifest& known) {
+    proto::Manifest later;
+    for (const proto::HistoryInfo& info : known.history()) {
+      if (info.end_lsn() > get_stored_history_end_lsn()) *later.add_history() = info;
+    }
+    ASSIGN_OR_RETURN(RetainedRuns retained, read_retained_runs(layers_.get_objects(), later));
+    LayerInfos absent_infos = list_layers(retained.runs);
+    RETURN_IF_ERROR(erase_stored_layers(layers_.get_objects(), absent_infos));
+    const absl::flat_hash_set<std::string> known_keys = get_layer_keys(known.runs());
+    for (const std::string& object_key : get_layer_keys(retained.runs)) {
+      if (!absent_infos.contains(object_key) && !known_keys.contains(object_key))
+        stored_keys_.insert(object_key);
+    }
+    retained.runs.MergeFrom(known.runs());
+    *known.mutable_runs() = std::move(retained.runs);
+    return OkStatus();
+  }
+
   /// Counts the runs before the first base run that no stored history object overlaps.
   [[nodiscard]] int count_runs_in_stored_history(const proto::Manifest& known) const {
-    const uint64_t history_end_lsn = stored_.history().empty() ? 0 : stored_.history().rbegin()->end_lsn();
+    const uint64_t history_end_lsn = get_stored_history_end_lsn();
     const int last_base_index = find_base_run(known.runs(), get_uploaded_lsn(known));
     int count = 0;
     while (count < last_base_index &&
@@ -307,7 +335,10 @@ StatusOr<proto::Manifest> restore_manifest(LayerStore& layers, const ShardKey& k
   // Another page server was faster.
   if (check_not_rolled_back(key, get_version(known), manifest).ok()) return manifest;
 
-  const uint64_t generation = std::max(known.generation(), manifest.generation()) + 1;
+  // Page servers that repair concurrently choose the same series, so the loser's uploads become orphans.
+  const uint64_t generation = manifest.state() == proto::Manifest::ACTIVE
+                                  ? std::max(known.generation(), manifest.generation()) + 1
+                                  : get_next_series_start(known.generation());
   LayerInfos lost_infos;
   if (!manifest.runs().empty()) {
     ASSIGN_OR_RETURN(lost_infos, upload_missing_layers(layers, family, key));

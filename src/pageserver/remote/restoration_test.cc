@@ -59,6 +59,56 @@ TEST_F(RestorationTest, RestoresAShardThatTheCopyLacks) {
   EXPECT_THAT(list_objects(), testing::IsEmpty());
 }
 
+TEST_F(RestorationTest, KeepsHistoryObjectsThatTheStoredManifestDoesNotList) {
+  const std::string manifest_key = get_manifest_key(to_string(kKey));
+  uint64_t branch_id = 0x100;
+  for (const bool is_manifest_missing : {false, true}) {
+    const std::string older_manifest = get_value(bucket_->get(manifest_key)).content;
+    std::vector<Lsn> lsns;
+    for (int round = 0; round < 3; ++round) {
+      write_run();
+      lsns.push_back(shard_.lsn);
+      write_run();
+      shard_.compact(true);
+      shard_.offload_history();
+    }
+    ASSERT_OK(is_manifest_missing ? bucket_->remove({manifest_key})
+                                  : bucket_->put(manifest_key, older_manifest));
+
+    ASSERT_OK(restore());
+
+    shard_.acquire();
+    ASSERT_OK(shard_.delete_unlinked_objects());
+    EXPECT_OK(restore_history_layers(node_.layers, kKey));
+    for (const Lsn lsn : lsns) {
+      const ShardKey branch{TimelineId(++branch_id), {}};
+      create_branch(kKey, branch, lsn);
+      expect_cold_content(branch, lsn);
+    }
+  }
+}
+
+TEST_F(RestorationTest, SiblingKeepsTheAncestorsLayersForAShardThatWasCreatedAgain) {
+  write_run();
+  const ShardKey missing_key{kKey.timeline, {0, 2}};
+  const ShardKey sibling_key{kKey.timeline, {1, 2}};
+  const auto layer_keys = get_layer_keys(shard_.stored.manifest.runs());
+  for (const ShardKey& key : {missing_key, sibling_key}) ASSERT_OK(create_split_shard(*bucket_, key));
+  ASSERT_OK(delete_shards(*bucket_, accept_members, kKey.timeline, 1));
+  for (const ShardKey& key : {missing_key, sibling_key}) {
+    StoredManifest stored = get_value(read_active_manifest(*bucket_, key));
+    stored.manifest.clear_runs();
+    if (key == missing_key)
+      stored.manifest.set_generation(get_value(find_new_generation_series(*bucket_, key)));
+    ASSERT_OK(write_manifest(*bucket_, to_string(key), stored.manifest, stored.etag));
+  }
+
+  ASSERT_OK(remove_unreferenced_objects(*bucket_, accept_members, kKey.timeline,
+                                        {layer_keys.begin(), layer_keys.end()}));
+
+  EXPECT_THAT(list_objects(), testing::IsSupersetOf(std::vector(layer_keys.begin(), layer_keys.end())));
+}
+
 TEST_F(RestorationTest, RestoresAManifestWhoseSnapshotIsMissing) {
   for (const bool knows_stored_manifest : {true, false}) {
     write_run();

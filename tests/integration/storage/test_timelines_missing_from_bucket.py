@@ -139,3 +139,46 @@ def test_layers_of_a_missing_manifest_stay(new_cluster, origin):
 
     wait_until(has_deleted_layer, "the deletion of a replaced layer")
     assert former_keys <= set(list_objects(cluster, shard_prefix))
+
+
+def test_repair_of_a_missing_manifest_keeps_the_history(new_cluster):
+    cluster = new_cluster
+    lsn, expected = start_with_source(
+        cluster, node_options={**SMALL_LAYER_OPTIONS, "pageserver.manifest_history_layers": 4}
+    )
+    shard_prefix = f"{get_timeline(cluster, SOURCE)}/shard-0-1/"
+
+    def has_two_history_objects():
+        update_items(cluster, SOURCE)
+        cluster.query("VACUUM item", name=SOURCE)
+        cluster.query("CHECKPOINT", name=SOURCE, admin=True)
+        cluster.run("tenant", "flush", SOURCE)
+        return len(list_objects(cluster, f"{shard_prefix}history-")) >= 2
+
+    wait_until(has_two_history_objects, "two history objects", timeout=120)
+    with lose_uploads(cluster, list_objects(cluster, f"{shard_prefix}manifest").values()):
+        pass
+
+    cluster.run("tenant", "flush", SOURCE, timeout=60)
+
+    cluster.run("tenant", "branch", SOURCE, "past", "--at", lsn)
+    assert get_digest(cluster, "past") == expected
+
+
+def test_purge_of_a_branch_keeps_the_layers_of_its_sources_missing_manifest(new_cluster):
+    cluster = new_cluster
+    start_with_source(cluster)
+    cluster.run("tenant", "branch", SOURCE, "trial", "--no-start")
+    shard_prefix, branch_timeline = f"{get_timeline(cluster, SOURCE)}/shard-0-1/", get_timeline(cluster, "trial")
+    cluster.kill_node("pageserver-1", wipe=True)
+    with lose_uploads(cluster, list_objects(cluster, f"{shard_prefix}manifest").values()):
+        former_keys = set(list_objects(cluster, f"{shard_prefix}layer-"))
+    cluster.start_node("pageserver-1")
+    cluster.run("tenant", "flush", SOURCE, timeout=60)
+
+    cluster.run("tenant", "delete", "trial", "--purge")
+
+    wait_until(lambda: not list_objects(cluster, f"{branch_timeline}/shard-"), "the end of the branch's purge")
+    assert former_keys <= set(list_objects(cluster, shard_prefix))
+    cluster.run("tenant", "delete", SOURCE, "--purge")
+    wait_until(lambda: not list_objects(cluster, shard_prefix), "the end of the source's purge")
