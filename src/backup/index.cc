@@ -54,6 +54,7 @@ proto::BackupEntry make_entry(TenantRecord record, const proto::TimelineCopy& co
   TenantRecord passwords;
   passwords.mutable_owner_password()->swap(*record.mutable_owner_password());
   passwords.mutable_admin_password()->swap(*record.mutable_admin_password());
+  passwords.mutable_former_passwords()->Swap(record.mutable_former_passwords());
   const std::string plaintext = passwords.SerializeAsString();
   remove_placement(record, copy.manifest_keys_size());
   proto::BackupEntry entry;

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <sstream>
 
+#include "roles/scram_verifier.h"
+
 namespace baton::roles {
 namespace {
 
@@ -56,6 +58,16 @@ std::optional<Credential> find_generated_password(const TenantRecord& tenant,
       return std::nullopt;
   }
   return Credential{.password = name == kAdminRole ? tenant.admin_password() : tenant.owner_password()};
+}
+
+/// Returns whether `role` is of the template, and has a generated password that a rotation has replaced.
+bool has_former_password(const TenantRecord& tenant, const proto::Role& role) {
+  const StatusOr<ScramVerifier> verifier = parse_scram_verifier(role.verifier());
+  if (role.oid() >= kFirstUserOid || !verifier.ok()) return false;
+  return std::ranges::any_of(tenant.former_passwords(), [&](const std::string& password) {
+    const StatusOr<ScramVerifier> derived = derive_verifier(password, *verifier);
+    return derived.ok() && derived->stored_key == verifier->stored_key;
+  });
 }
 
 std::optional<std::string> find_inherited_verifier(const TenantRecord& tenant, const ProvisioningPlan& plan,
@@ -118,6 +130,9 @@ ProvisioningPlan plan_provisioning(const TenantRecord& tenant, const proto::Role
     } else if (const auto password = find_generated_password(tenant, catalog, plan, role);
                password && !has_current_credentials(tenant, plan)) {
       plan.changes[role.oid()] = *password;
+    } else if (!has_current_credentials(tenant, plan) && has_former_password(tenant, role)) {
+      // The new password is for the role that has taken its name, which may have fewer privileges.
+      plan.changes[role.oid()] = Credential();
     }
   }
   return plan;

@@ -34,6 +34,15 @@ Status guard_retention(const StepContext& context, TenantRecord& updated) {
   return OkStatus();
 }
 
+/// Several rotations can precede the primary that applies them.
+void add_former_passwords(TenantRecord& tenant) {
+  constexpr int kMaxFormerPasswordCount = 16;
+  tenant.add_former_passwords(tenant.owner_password());
+  tenant.add_former_passwords(tenant.admin_password());
+  tenant.mutable_former_passwords()->DeleteSubrange(
+      0, std::max(tenant.former_passwords_size() - kMaxFormerPasswordCount, 0));
+}
+
 StatusOr<Transition> commit_update(const StepContext& context) {
   const proto::UpdateTenantRequest& request = context.operation.update();
   Transition transition = context.begin_commit();
@@ -45,6 +54,7 @@ StatusOr<Transition> commit_update(const StepContext& context) {
   if (!have_equal_settings(tenant, *context.tenant))
     *tenant.mutable_previous_settings() = context.tenant->settings();
   if (request.rotate_passwords()) {
+    add_former_passwords(tenant);
     tenant.set_owner_password(context.observations.plan.owner_password());
     tenant.set_admin_password(context.observations.plan.admin_password());
     tenant.set_credentials_version(tenant.credentials_version() + 1);

@@ -39,6 +39,7 @@ StatusOr<uint32_t> get_shard_count(const proto::CreateTenantRequest& request, co
 void inherit_passwords(const TenantRecord& source, TenantRecord& branch) {
   branch.set_owner_password(source.owner_password());
   branch.set_admin_password(source.admin_password());
+  *branch.mutable_former_passwords() = source.former_passwords();
   // A source that never ran still has the passwords of an earlier timeline, which it may not accept itself.
   std::set<uint64_t> timelines(source.password_timelines().begin(), source.password_timelines().end());
   timelines.insert(source.former_timelines().begin(), source.former_timelines().end());

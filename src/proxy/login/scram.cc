@@ -1,36 +1,27 @@
 #include "proxy/login/scram.h"
 
 #include <absl/strings/escaping.h>
-#include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
-#include <openssl/evp.h>
 
 #include <algorithm>
 
 #include "common/crypto.h"
-#include "roles/role_catalog.h"
 
 namespace baton::proxy {
 namespace {
 
-constexpr std::string_view kMechanism = "SCRAM-SHA-256";
+using roles::decode_base64;
+
+constexpr std::string_view kMechanism = roles::kScramMechanism;
 constexpr std::string_view kBoundMechanism = "SCRAM-SHA-256-PLUS";
 constexpr uint32_t kAuthenticationSasl = 10;
 constexpr uint32_t kAuthenticationSaslContinue = 11;
 constexpr uint32_t kAuthenticationSaslFinal = 12;
-constexpr size_t kKeyBytes = 32;
+constexpr size_t kKeyBytes = roles::kScramKeyBytes;
 constexpr size_t kNonceBytes = 18;
 constexpr size_t kSaltBytes = 16;
-/// A tenant chooses the iteration count of its verifiers, and thereby the cost of derive_verifier.
-constexpr int kMaxIterationCount = 100'000;
 
 std::string encode_base64(std::string_view bytes) { return absl::Base64Escape({bytes.data(), bytes.size()}); }
-
-/// Returns an empty string for invalid input.
-std::string decode_base64(std::string_view text) {
-  std::string bytes;
-  return absl::Base64Unescape({text.data(), text.size()}, &bytes) ? bytes : "";
-}
 
 /// Returns the value of the first attribute `name` in a SCRAM message, or an empty string.
 std::string find_attribute(const std::string& message, char name) {
@@ -68,14 +59,6 @@ Task<StatusOr<std::string>> exchange_with_client(AsyncSocket* client, uint32_t s
 
 }  // namespace
 
-StatusOr<ScramVerifier> parse_scram_verifier(std::string_view text) {
-  const std::vector<std::string> parts = absl::StrSplit(std::string(text), absl::ByAnyChar("$:"));
-  if (!roles::is_usable_verifier(text) || parts.size() != 5 || parts[0] != kMechanism ||
-      decode_base64(parts[3]).size() != kKeyBytes)
-    return absl::InvalidArgumentError("invalid SCRAM verifier");
-  return ScramVerifier{parts[1], parts[2], decode_base64(parts[3]), decode_base64(parts[4])};
-}
-
 ScramVerifier make_mock_verifier(std::string_view seed) {
   return {"4096", encode_base64(compute_sha256(seed).substr(0, kSaltBytes)), generate_random_bytes(kKeyBytes),
           generate_random_bytes(kKeyBytes)};
@@ -84,26 +67,6 @@ ScramVerifier make_mock_verifier(std::string_view seed) {
 Status make_password_error(std::string_view user) {
   return make_client_error(sqlstate::kInvalidPassword,
                            fmt::format("password authentication failed for user \"{}\"", user));
-}
-
-StatusOr<ScramVerifier> derive_verifier(std::string_view password, ScramVerifier parameters) {
-  int iteration_count = 0;
-  if (!absl::SimpleAtoi(parameters.iteration_count, &iteration_count) ||
-      iteration_count > kMaxIterationCount) {
-    return make_error(StatusCode::kInvalidArgument, "iteration_count={:?} is not an integer up to {}",
-                      parameters.iteration_count, kMaxIterationCount);
-  }
-  const std::string salt = decode_base64(parameters.salt);
-  std::string salted_password(kKeyBytes, '\0');
-  if (PKCS5_PBKDF2_HMAC(password.data(), static_cast<int>(password.size()),
-                        reinterpret_cast<const unsigned char*>(salt.data()), static_cast<int>(salt.size()),
-                        iteration_count, EVP_sha256(), kKeyBytes,
-                        reinterpret_cast<unsigned char*>(salted_password.data())) != 1) {
-    return make_error(StatusCode::kInternal, "PBKDF2 failed with iteration_count={}", iteration_count);
-  }
-  parameters.stored_key = compute_sha256(compute_hmac_sha256(salted_password, "Client Key"));
-  parameters.server_key = compute_hmac_sha256(salted_password, "Server Key");
-  return parameters;
 }
 
 bool is_valid_proof(const ScramProof& proof, const ScramVerifier& verifier) {

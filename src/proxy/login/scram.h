@@ -4,17 +4,14 @@
 #include <string_view>
 
 #include "proxy/async_socket.h"
+#include "roles/scram_verifier.h"
 
 /// The server's side of SCRAM-SHA-256 (RFC 5802), with channel binding to the proxy's certificate.
 namespace baton::proxy {
 
-struct ScramVerifier {
-  std::string iteration_count;
-  /// In base64.
-  std::string salt;
-  std::string stored_key;
-  std::string server_key;
-};
+using roles::derive_verifier;
+using roles::parse_scram_verifier;
+using roles::ScramVerifier;
 
 struct ScramProof {
   std::string client_proof;
@@ -22,13 +19,9 @@ struct ScramProof {
   std::string transcript;
 };
 
-/// Parses the format of pg_authid.rolpassword.
-StatusOr<ScramVerifier> parse_scram_verifier(std::string_view text);
 /// Returns a verifier that no password matches, so that clients cannot tell which roles exist.
 /// `seed` is secret and constant for the role.
 ScramVerifier make_mock_verifier(std::string_view seed);
-/// Returns the verifier of the ASCII `password` with the salt and iteration count of `parameters`.
-StatusOr<ScramVerifier> derive_verifier(std::string_view password, ScramVerifier parameters);
 bool is_valid_proof(const ScramProof& proof, const ScramVerifier& verifier);
 
 Status make_password_error(std::string_view user);

@@ -65,6 +65,24 @@ def test_rotation_leaves_a_renamed_role_whose_name_is_taken(shared_cluster):
     assert shared_cluster.query("SELECT 1", name="replaced", user="schema_owner", password="own") == [(1,)]
 
 
+@pytest.mark.parametrize("role", ["app", "postgres"])
+def test_rotation_removes_the_generated_password_of_a_role_whose_name_is_taken(shared_cluster, role):
+    name = f"taken_{role}"
+    shared_cluster.create_tenant(name)
+    url = shared_cluster.get_url(name, admin=role == "postgres")
+    shared_cluster.query("CREATE ROLE operator LOGIN SUPERUSER PASSWORD 'own'", name=name, admin=True)
+    statement = f"ALTER ROLE {role} RENAME TO legacy; CREATE ROLE {role} LOGIN"
+    shared_cluster.query(statement, name=name, user="operator", password="own")
+    psycopg.connect(url, user="legacy").close()
+
+    shared_cluster.run("tenant", "set", name, "--rotate-passwords")
+    new_url = shared_cluster.get_url(name, admin=role == "postgres")
+    psycopg.connect(new_url).close()
+    for refused_url in (url, new_url):
+        with pytest.raises(psycopg.OperationalError, match="password authentication failed"):
+            psycopg.connect(refused_url, user="legacy")
+
+
 def test_next_term_writes_the_marker_that_an_earlier_release_omitted(shared_cluster):
     cluster = shared_cluster
     cluster.create_tenant("upgraded")
