@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "agent/term/pageserver_client.h"
+#include "consensus/swap_policy.h"
 #include "log_client/log_reader.h"
 #include "protocol/agent.pb.h"
 #include "runtime/metrics.h"
@@ -25,6 +26,10 @@ constexpr int kMaxReplayStartCount = 3;
 /// Limits the checkpoints for a replica that fails for another reason.
 constexpr Duration kCheckpointRequestInterval = 1min;
 constexpr Duration kCheckpointRequestTimeout = 2s;
+
+double get_numeric_value(const catalog::Parameters& parameters, const std::string& name) {
+  return parameters.contains(name) ? std::strtod(parameters.at(name).c_str(), nullptr) : 0;
+}
 
 /// A started replica would wait for this WAL, while the next attempt gets a later checkpoint.
 Task<Status> check_wal_readable(rpc::Client* client, catalog::TenantPtr tenant,
@@ -66,6 +71,10 @@ Task<> Replica::retire(std::shared_ptr<Replica> self) {
 }
 
 void Replica::update_tenant(catalog::TenantPtr tenant) {
+  if (tenant->options_version() != tenant_->options_version()) {
+    lower_limits_lsn_ = Lsn();
+    has_tried_lower_limits_ = false;
+  }
   tenant_ = std::move(tenant);
   settings_fallback_.update_tenant(*tenant_);
   if (compute_) compute_->update_tenant(tenant_);
@@ -81,6 +90,9 @@ std::optional<proto::ComputeInfo> Replica::get_info() const {
 Status Replica::check_settings_applied(uint64_t options_version) const {
   // A replica also exits because of the WAL that it reads, so only a start with other settings is proof.
   if (is_ready_) RETURN_IF_ERROR(settings_fallback_.get_error());
+  // Only a running primary writes lower limits to the WAL.
+  if (exceeds_changed_setting() && has_primary())
+    return absl::UnavailableError("a replica needs its previous limits for the WAL of the primary");
   const bool is_applied = !compute_ || start_options_version_ >= options_version ||
                           (is_ready_ && probe_->is_configuration_in_effect());
   return is_applied ? OkStatus() : absl::UnavailableError("a replica runs with the previous settings");
@@ -188,8 +200,61 @@ Task<Status> Replica::supervise_compute() {
       co_await hand_over_sessions();
       co_return absl::UnavailableError("a changed parameter needs a restart");
     }
+    if (co_await can_lower_limits()) {
+      co_await hand_over_sessions();
+      has_tried_lower_limits_ = true;
+      limits_.clear();
+      co_return absl::UnavailableError("the primary has lowered a limit");
+    }
   }
   co_return compute_->get_end_cause();
+}
+
+Task<bool> Replica::can_lower_limits() {
+  const StatusOr<PrimaryLimits> primary_limits = read_primary_limits(compute_->get_directory());
+  if (!primary_limits.ok()) co_return false;
+  const auto is_excessive = [&](const auto& limit) {
+    return limit.second < limits_[limit.first] &&
+           get_numeric_value(catalog::get_effective_parameters(*tenant_), limit.first) < limits_[limit.first];
+  };
+  if (std::ranges::none_of(*primary_limits, is_excessive)) {
+    lower_limits_lsn_ = Lsn();
+    has_tried_lower_limits_ = false;
+    co_return false;
+  }
+  if (has_tried_lower_limits_ || !has_primary()) co_return false;
+  const auto states = co_await log_client::read_quorum_states(
+      context_.node.client.get(), TimelineId(tenant_->timeline()), tenant_->keepers(), kKeeperTimeout);
+  if (!states.ok()) co_return false;
+  const Lsn commit_lsn(std::ranges::max_element(*states, {}, &proto::LogState::commit_lsn)->commit_lsn());
+  if (lower_limits_lsn_ == Lsn()) {
+    lower_limits_lsn_ = commit_lsn;
+    next_checkpoint_request_time_ = TimePoint();
+  }
+  co_await request_checkpoint(*states);
+  const auto startup =
+      co_await fetch_startup_archive(&context_.node, tenant_, commit_lsn, true, kKeeperTimeout);
+  co_return startup.ok() && lower_limits_lsn_ != Lsn() &&
+      Lsn(startup->message.start_lsn()) >= lower_limits_lsn_;
+}
+
+bool Replica::exceeds_changed_setting() const {
+  proto::TenantRecord previous = *tenant_;
+  *previous.mutable_settings() = tenant_->previous_settings();
+  const catalog::Parameters previous_parameters = catalog::get_effective_parameters(previous);
+  const catalog::Parameters parameters = catalog::get_effective_parameters(*tenant_);
+  return !has_tried_lower_limits_ && std::ranges::any_of(limits_, [&](const auto& limit) {
+    const auto& [name, minimum] = limit;
+    return parameters.contains(name) && get_numeric_value(parameters, name) < minimum &&
+           get_numeric_value(parameters, name) != get_numeric_value(previous_parameters, name);
+  });
+}
+
+bool Replica::has_primary() const {
+  const consensus::QuorumView* view = context_.watcher.find_view(TimelineId(tenant_->timeline()));
+  const proto::Writer* writer = view == nullptr ? nullptr : consensus::find_latest_writer(*view);
+  return writer != nullptr && writer->phase() != proto::Writer::NONE &&
+         writer->phase() != proto::Writer::SUSPENDED;
 }
 
 Task<> Replica::hand_over_sessions() {

@@ -36,6 +36,12 @@ class Replica : public std::enable_shared_from_this<Replica> {
   Task<Status> supervise_compute();
   Task<> hand_over_sessions();
   Status follow_primary_limits();
+  /// Returns whether a compute that starts now would need lower limits, because the primary has lowered them.
+  Task<bool> can_lower_limits();
+  /// Returns whether limits_ overrides a value that the latest change of the settings has lowered.
+  [[nodiscard]] bool exceeds_changed_setting() const;
+  /// Also while one is starting.
+  [[nodiscard]] bool has_primary() const;
 
   Context& context_;
   catalog::TenantPtr tenant_;
@@ -43,6 +49,11 @@ class Replica : public std::enable_shared_from_this<Replica> {
   std::shared_ptr<Compute> compute_;
   /// The highest values seen. They outlive a compute, whose successor may replay the same records.
   PrimaryLimits limits_;
+  /// Not 0 while limits_ is higher than necessary: the WAL from here on needs only the primary's current
+  /// ones.
+  Lsn lower_limits_lsn_;
+  /// Prevents a series of restarts if prepared transactions need the higher limits.
+  bool has_tried_lower_limits_ = false;
   std::optional<HealthProbe> probe_;
   SettingsFallback settings_fallback_;
   /// The options_version with which `compute_` was created.

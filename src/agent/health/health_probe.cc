@@ -19,6 +19,17 @@ constexpr Duration kReloadTimeout = 2s;
 constexpr std::string_view kTooManyConnectionsState = "53300";
 constexpr std::string_view kCannotConnectNowState = "57P03";
 
+/// Returns the tenant's parameters of the contexts `backend` and `superuser-backend`. A reload does not
+/// change them in a running backend, and pooled backends serve later sessions too.
+catalog::Parameters select_backend_parameters(const proto::TenantRecord& tenant) {
+  catalog::Parameters parameters;
+  for (const char* name : {"ignore_system_indexes", "jit_debugging_support", "jit_profiling_support",
+                           "log_connections", "log_disconnections", "post_auth_delay"}) {
+    if (tenant.settings().contains(name)) parameters[name] = tenant.settings().at(name);
+  }
+  return parameters;
+}
+
 bool is_stopped_state(char state) { return state == 'T' || state == 't'; }
 
 Task<bool> has_quorum_with_space(node::Node* node, catalog::TenantPtr tenant) {
@@ -42,7 +53,13 @@ HealthProbe::HealthProbe(Context& context, std::shared_ptr<Compute> compute, Han
       handle_hang_(std::move(handle_hang)),
       connection_(context.node.executor, compute_->get_control_target(),
                   [this](int interval_count) { return handle_stall(interval_count); }),
-      reconnect_time_(Clock::now() + kReconnectInterval) {}
+      reconnect_time_(Clock::now() + kReconnectInterval),
+      backend_parameters_(select_backend_parameters(*compute_->get_tenant())) {}
+
+bool HealthProbe::is_restart_pending() const {
+  return status_.is_restart_pending() ||
+         select_backend_parameters(*compute_->get_tenant()) != backend_parameters_;
+}
 
 Task<bool> HealthProbe::run_once() {
   // A user may terminate the probe's backend, so a closed connection alone means nothing.

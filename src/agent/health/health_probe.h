@@ -27,10 +27,8 @@ class HealthProbe {
   /// The last answer.
   [[nodiscard]] const proto::ControlStatus& get_status() const { return status_; }
   /// Whether the compute has reloaded its latest configuration and needs a new postmaster for it.
-  [[nodiscard]] bool is_restart_needed() const { return is_reloaded() && status_.is_restart_pending(); }
-  [[nodiscard]] bool is_configuration_in_effect() const {
-    return is_reloaded() && !status_.is_restart_pending();
-  }
+  [[nodiscard]] bool is_restart_needed() const { return is_reloaded() && is_restart_pending(); }
+  [[nodiscard]] bool is_configuration_in_effect() const { return is_reloaded() && !is_restart_pending(); }
   /// For other commands between probes; their stalls count like a probe's.
   [[nodiscard]] SqlConnection& get_connection() { return connection_; }
 
@@ -46,6 +44,7 @@ class HealthProbe {
   [[nodiscard]] bool is_reloaded() const {
     return status_.configuration_version() == compute_->get_configuration_version();
   }
+  [[nodiscard]] bool is_restart_pending() const;
   Status handle_stall(int interval_count);
   void handle_error(const Status& error);
   void check_postmaster();
@@ -63,6 +62,8 @@ class HealthProbe {
   bool has_stopped_system_process_ = false;
   int failed_probe_count_ = 0;
   proto::ControlStatus status_;
+  /// The values with which the pooled backends start.
+  catalog::Parameters backend_parameters_;
 };
 
 }  // namespace baton::agent

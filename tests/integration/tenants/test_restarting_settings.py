@@ -1,0 +1,24 @@
+"""`tenant set` applies the parameters that PostgreSQL neither reloads nor reports as needing a restart."""
+
+
+def test_pooled_backends_get_a_parameter_of_the_backend_context(shared_cluster):
+    cluster = shared_cluster
+    cluster.create_tenant("pooled", "--replicas=1")
+    with cluster.connect("pooled") as session:
+        for value in ("on", "off"):
+            cluster.query("SELECT 1", name="pooled", replica=True)
+            cluster.run("tenant", "set", "pooled", f"log_disconnections={value}")
+            assert session.execute("SHOW log_disconnections").fetchall() == [(value,)]
+            for is_replica in (False, True):
+                assert cluster.query("SHOW log_disconnections", name="pooled", replica=is_replica) == [(value,)]
+    statement = "SELECT count(*) FROM pg_settings WHERE context IN ('backend', 'superuser-backend')"
+    assert cluster.query(statement, name="pooled") == [(6,)], "update select_backend_parameters"
+
+
+def test_replica_gets_lowered_limits(shared_cluster):
+    cluster = shared_cluster
+    cluster.create_tenant("lowered", "--replicas=1")
+    cluster.query("SELECT 1", name="lowered", replica=True)
+    for name, value in (("max_connections", "50"), ("max_locks_per_transaction", "32")):
+        cluster.run("tenant", "set", "lowered", f"{name}={value}")
+        assert cluster.query(f"SHOW {name}", name="lowered", replica=True) == [(value,)]
