@@ -312,6 +312,7 @@ Task<> Primary::maintain_compute(std::shared_ptr<Primary> self) {
   auto stop_lsn = co_await maintain_primary(&self->context_, self->compute_, self->clean_stop_,
                                             &*self->provisioner_, &self->spares_);
   if (!stop_lsn) co_return;
+  self->context_.usage_meter.record_stop(*self->compute_, *stop_lsn);
   self->compute_->kill(absl::CancelledError("the tenant is being suspended"));
   self->driver_->suspend(*stop_lsn, self->describe_writer());
 }

@@ -14,8 +14,8 @@ class StatementProfile {
  public:
   static constexpr Duration kWindow = 1h;
   static constexpr Duration kPeriod = 15min;
-  /// Per period. A further statement replaces the one with the least time.
-  static constexpr size_t kMaxStatementCount = 100;
+  /// Per period. A further statement replaces the least recently sampled of the half with the least time.
+  static constexpr size_t kMaxStatementCount = 200;
 
   void add_sample(const std::string& text, const std::string& wait_type, Duration duration, TimePoint now);
   void expire_periods(TimePoint now);
@@ -26,6 +26,7 @@ class StatementProfile {
  private:
   struct Cost {
     double seconds = 0;
+    uint64_t last_sample_index = 0;
     std::map<std::string, double> seconds_by_wait_type;
   };
   struct Period {
@@ -33,7 +34,10 @@ class StatementProfile {
     std::map<std::string, Cost> costs;
   };
 
+  static void evict_statement(std::map<std::string, Cost>& costs);
+
   std::deque<Period> periods_;
+  uint64_t sample_count_ = 0;
 };
 
 }  // namespace baton::agent

@@ -34,5 +34,17 @@ TEST(StatementProfileTest, KeepsExpensiveStatementAmongManyUntilItExpires) {
   EXPECT_TRUE(profile.is_empty());
 }
 
+TEST(StatementProfileTest, ConcurrentNewStatementsAccumulateTimeInFullPeriod) {
+  StatementProfile profile;
+  for (size_t index = 0; index < 2 * StatementProfile::kMaxStatementCount; ++index)
+    profile.add_sample("short" + std::to_string(index), "CPU", 3s, TimePoint());
+  for (int index = 0; index < 50; ++index) {
+    for (const std::string& text : {std::string("a"), std::string("b"), "once" + std::to_string(index)})
+      profile.add_sample(text, "CPU", 500ms, TimePoint());
+  }
+  const proto::StatementCostList list = profile.list_costs();
+  for (const int index : {0, 1}) EXPECT_EQ(list.statements(index).seconds().at("CPU"), 25);
+}
+
 }  // namespace
 }  // namespace baton::agent

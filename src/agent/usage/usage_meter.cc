@@ -9,6 +9,7 @@
 #include "agent/usage/statement_text.h"
 #include "catalog/timeline_records.h"
 #include "common/crypto.h"
+#include "log_client/log_reader.h"
 
 namespace baton::agent {
 namespace {
@@ -18,6 +19,9 @@ constexpr Duration kMeasurementInterval = 2s;
 constexpr Duration kMaxSampleDuration = 1s;
 /// The controllers may be unavailable for this long without a loss.
 constexpr size_t kMaxHourCount = 48;
+constexpr Duration kKeeperTimeout = 2s;
+/// How long the end of a term is awaited. A successor or a suspension determines it.
+constexpr Duration kTermEndTimeout = 1h;
 constexpr size_t kMaxTextBytes = 1024;
 constexpr std::array<std::string_view, 6> kWaitTypes = {"Client", "IO", "IPC", "Lock", "LWLock", "Timeout"};
 
@@ -78,7 +82,10 @@ void UsageMeter::record_status(const std::shared_ptr<const Compute>& compute,
   const bool is_new = state == nullptr;
   if (is_new)
     state = std::make_shared<ComputeState>(
-        ComputeState{.compute = compute, .flush_lsn = compute->get_start_lsn()});
+        ComputeState{.compute = compute,
+                     .flush_lsn = compute->get_start_lsn(),
+                     .term = compute->is_replica() ? 0 : compute->get_info().term()});
+  state->tenant = compute->get_tenant();
   const TimePoint now = Clock::now();
   const proto::TenantRecord& tenant = *compute->get_tenant();
   const Duration duration = std::min(now - std::exchange(state->probe_time, now), kMaxSampleDuration);
@@ -87,12 +94,40 @@ void UsageMeter::record_status(const std::shared_ptr<const Compute>& compute,
         remove_invalid_utf8(normalize_statement(statement.text().substr(0, kMaxTextBytes))),
         classify_wait(statement.wait_type()), duration, now);
   }
-  if (const Lsn flush_lsn(status.flush_lsn()); flush_lsn > state->flush_lsn) {
-    proto::ComputeUsage& usage = update_usage(tenant);
-    usage.set_wal_bytes(usage.wal_bytes() + (flush_lsn - std::exchange(state->flush_lsn, flush_lsn)));
-  }
+  count_wal(*state, Lsn(status.flush_lsn()));
   if (is_new || now >= state->measurement_time + kMeasurementInterval)
     spawn(node_.executor, measure_compute(compute, state));
+}
+
+void UsageMeter::record_stop(const Compute& compute, Lsn stop_lsn) {
+  if (const auto entry = computes_.find(compute.get_label()); entry != computes_.end())
+    count_wal(*entry->second, stop_lsn);
+}
+
+void UsageMeter::count_wal(ComputeState& state, Lsn end_lsn) {
+  if (end_lsn <= state.flush_lsn) return;
+  proto::ComputeUsage& usage = update_usage(*state.tenant);
+  usage.set_wal_bytes(usage.wal_bytes() + (end_lsn - std::exchange(state.flush_lsn, end_lsn)));
+}
+
+Task<> UsageMeter::count_final_wal(std::shared_ptr<ComputeState> state) {
+  const TimelineId timeline(state->tenant->timeline());
+  const TimePoint deadline = Clock::now() + kTermEndTimeout;
+  for (Duration delay = 500ms; Clock::now() < deadline; co_await sleep_for(std::exchange(delay, 2 * delay))) {
+    const catalog::TenantPtr current = node_.catalog->find_tenant(timeline);
+    const auto logs = co_await log_client::read_quorum_states(
+        node_.client.get(), timeline, (current ? current : state->tenant)->keepers(), kKeeperTimeout);
+    bool is_final = current == nullptr;
+    for (const proto::LogState& log : logs.value_or(std::vector<proto::LogState>())) {
+      const auto successor =
+          std::ranges::upper_bound(log.history(), state->term, {}, &proto::TermStart::term);
+      const bool has_ended = successor != log.history().end() && successor->start_lsn() <= log.commit_lsn();
+      if (log.last_log_term() < state->term) continue;
+      count_wal(*state, Lsn(has_ended ? successor->start_lsn() : log.commit_lsn()));
+      is_final |= has_ended || log.writer().phase() == proto::Writer::SUSPENDED;
+    }
+    if (is_final) break;
+  }
 }
 
 Task<> UsageMeter::measure_compute(std::shared_ptr<const Compute> compute,
@@ -136,7 +171,11 @@ proto::UsageList UsageMeter::list_usage(int64_t after_time_us) const {
 }
 
 void UsageMeter::expire_entries() {
-  std::erase_if(computes_, [](const auto& entry) { return entry.second->compute.expired(); });
+  std::erase_if(computes_, [this](const auto& entry) {
+    if (!entry.second->compute.expired()) return false;
+    if (entry.second->term != 0) spawn(node_.executor, count_final_wal(entry.second));
+    return true;
+  });
   if (hours_.size() > kMaxHourCount) hours_.erase(hours_.begin());
   for (auto& [timeline, profile] : profiles_) profile.expire_periods(Clock::now());
   std::erase_if(profiles_, [](const auto& entry) { return entry.second.is_empty(); });
