@@ -12,7 +12,6 @@
 (a model) found. An unfinished entry now stays in etcd for a day.
 
 **Cost.** One more write to etcd, or up to 0.5 s for a command while etcd is frozen. A change of over a day keeps both entries.
-A loss of etcd loses the unfinished entries of the last day.
 
 **Test.** `test_swap_is_audited_before_its_end` in `tests/integration/security/test_audited_changes.py`. It failed without the fix.
 The regression has `test_change_that_spans_an_upload_has_one_entry` there.

@@ -1,6 +1,8 @@
 #include "controller/api/audit_log.h"
 
 #include <future>
+#include <ranges>
+#include <set>
 
 #include "cluster_status/tenant_record.h"
 #include "controller/api/handlers.h"
@@ -15,6 +17,11 @@ using proto::AuditEntry;
 /// An object's key continues with the cursors of its last and first entries, so objects are listed by their
 /// end.
 constexpr std::string_view kObjectPrefix = "audit.";
+/// A copy of the entries that are in no other object yet, so that they outlast a loss of etcd.
+constexpr const char* kRecentObjectKey = "audit.recent";
+constexpr Duration kCopyInterval = 1s;
+/// A copy rewrites all recent entries, so the next one waits this many times as long as it took.
+constexpr int kCopyDelayFactor = 4;
 constexpr std::chrono::microseconds kOperationRetention = 24h;
 /// The end of a change can replace its unfinished entry only in etcd.
 constexpr std::chrono::microseconds kUnfinishedUploadDelay = 24h;
@@ -33,13 +40,56 @@ std::string get_cursor(const AuditEntry& entry) {
   return get_audit_key(entry).substr(std::strlen(kAuditPrefix));
 }
 
-/// The result is ordered by cursor.
-StatusOr<proto::AuditEntryList> read_recent_entries(catalog::EtcdClient& etcd) {
-  ASSIGN_OR_RETURN(const catalog::KeyRange range, etcd.get_prefix(kAuditPrefix));
+struct RecentEntries {
+  /// By cursor.
+  std::map<std::string, AuditEntry> entries;
+  /// Of the object kRecentObjectKey, if it exists.
+  std::optional<std::string> etag;
+};
+
+/// Returns the entries of etcd and of their copy, which may have some that etcd has lost.
+StatusOr<RecentEntries> read_recent_entries(const node::Node& node) {
+  ASSIGN_OR_RETURN(const catalog::KeyRange range, node.etcd->get_prefix(kAuditPrefix));
+  RecentEntries recent;
   proto::AuditEntryList list;
+  if (node.object_store) {
+    if (const StatusOr<object_store::Object> object = node.object_store->get(kRecentObjectKey); object.ok()) {
+      recent.etag = object->etag;
+      if (const Status status = decode_stored_message(object->content, list); !status.ok()) {
+        spdlog::warn("ignoring object {}: {}", kRecentObjectKey, status);
+        list.Clear();
+      }
+    } else if (!absl::IsNotFound(object.status())) {
+      return object.status();
+    }
+  }
   for (const catalog::KeyValue& entry : range.entries)
     RETURN_IF_ERROR(add_context(decode_stored_message(entry.value, *list.add_entries()), entry.key));
-  return list;
+  std::set<uint64_t> finished_ids;
+  for (const AuditEntry& entry : list.entries()) {
+    if (!entry.is_unfinished()) finished_ids.insert(entry.id());
+  }
+  for (const AuditEntry& entry : list.entries()) {
+    if (!entry.is_unfinished() || !finished_ids.contains(entry.id()))
+      recent.entries[get_cursor(entry)] = entry;
+  }
+  return recent;
+}
+
+Status store_recent_entries(object_store::ObjectStore& store, const RecentEntries& recent) {
+  proto::AuditEntryList list;
+  for (const auto& [cursor, entry] : recent.entries) *list.add_entries() = entry;
+  return store.put_conditionally(kRecentObjectKey, encode_stored_message(list), recent.etag).status();
+}
+
+/// Does nothing unless etcd has an entry from `min_revision` on. Returns the next call's `min_revision`.
+StatusOr<int64_t> copy_entries_to_object_storage(const node::Node& node, int64_t min_revision) {
+  ASSIGN_OR_RETURN(const catalog::KeyRange range, node.etcd->get_prefix(kAuditPrefix, min_revision));
+  if (!range.entries.empty()) {
+    ASSIGN_OR_RETURN(const RecentEntries recent, read_recent_entries(node));
+    RETURN_IF_ERROR(store_recent_entries(*node.object_store, recent));
+  }
+  return range.revision + 1;
 }
 
 Status remove_keys(catalog::EtcdClient& etcd, std::vector<catalog::ConditionalWrite> writes) {
@@ -53,19 +103,25 @@ Status remove_keys(catalog::EtcdClient& etcd, std::vector<catalog::ConditionalWr
 }
 
 Status move_entries_to_object_storage(const node::Node& node) {
-  ASSIGN_OR_RETURN(const proto::AuditEntryList recent_list, read_recent_entries(*node.etcd));
+  if (!node.object_store) return OkStatus();
+  ASSIGN_OR_RETURN(RecentEntries recent, read_recent_entries(node));
   proto::AuditEntryList list;
-  for (const AuditEntry& entry : recent_list.entries()) {
+  for (const auto& [cursor, entry] : recent.entries) {
     if (!entry.is_unfinished() || get_unix_time_us() - entry.time_us() > kUnfinishedUploadDelay.count())
       *list.add_entries() = entry;
   }
-  if (list.entries().empty() || !node.object_store) return OkStatus();
+  if (list.entries().empty()) return OkStatus();
   RETURN_IF_ERROR(
       node.object_store->put(fmt::format("{}{}.{}", kObjectPrefix, get_cursor(*list.entries().rbegin()),
                                          get_cursor(list.entries(0))),
                              encode_stored_message(list)));
   std::vector<catalog::ConditionalWrite> writes;
-  for (const AuditEntry& entry : list.entries()) writes.push_back({.key = get_audit_key(entry)});
+  for (const AuditEntry& entry : list.entries()) {
+    recent.entries.erase(get_cursor(entry));
+    writes.push_back({.key = get_audit_key(entry)});
+  }
+  // In this order, the copy keeps no unfinished entry whose replacement has left etcd.
+  RETURN_IF_ERROR(store_recent_entries(*node.object_store, recent));
   return remove_keys(*node.etcd, std::move(writes));
 }
 
@@ -123,8 +179,8 @@ StatusOr<Json> read_page(const Call& call) {
       std::max(arguments.after(), fmt::format("{:016x}", std::max<int64_t>(start_time_us, 0)));
   // By cursor, since an entry can be in several objects and in etcd.
   std::map<std::string, AuditEntry> entries;
-  const auto add_entries = [&](const proto::AuditEntryList& list) {
-    for (const AuditEntry& entry : list.entries()) {
+  const auto add_entries = [&](const auto& new_entries) {
+    for (const AuditEntry& entry : new_entries) {
       if (is_in_scope(call, entry.project()) &&
           (arguments.tenant().empty() || arguments.tenant() == entry.tenant_name()) &&
           get_cursor(entry) > start_cursor)
@@ -132,14 +188,15 @@ StatusOr<Json> read_page(const Call& call) {
       if (entries.size() > arguments.limit() + 1) entries.erase(std::prev(entries.end()));
     }
   };
-  // An entry leaves etcd after its upload, so this order of reads misses none.
-  ASSIGN_OR_RETURN(const proto::AuditEntryList recent_list, read_recent_entries(*node.etcd));
-  add_entries(recent_list);
+  // An entry leaves etcd and its copy after its upload, so this order of reads misses none.
+  ASSIGN_OR_RETURN(const RecentEntries recent, read_recent_entries(node));
+  add_entries(std::views::values(recent.entries));
   std::vector<object_store::ObjectInfo> objects;
   if (node.object_store) {
     const std::string prefix(kObjectPrefix);
     ASSIGN_OR_RETURN(objects, node.object_store->list(prefix, prefix + start_cursor));
   }
+  std::erase_if(objects, [](const auto& object) { return object.key == kRecentObjectKey; });
   std::ranges::stable_sort(objects, {}, get_first_cursor);
   // If it is set, every entry before it has been read.
   std::string end_cursor;
@@ -158,7 +215,7 @@ StatusOr<Json> read_page(const Call& call) {
           std::async(std::launch::async, read_object, node.object_store.get(), objects[read_index].key));
     for (auto& read : reads) {
       ASSIGN_OR_RETURN(const proto::AuditEntryList list, read.get());
-      add_entries(list);
+      add_entries(list.entries());
     }
   }
   std::map<std::string, Json> items;
@@ -181,20 +238,37 @@ Task<StatusOr<Json>> list_audit_entries(Call* call) {
 }
 
 Task<> archive_audit_log(Cluster* cluster, const LeaderElection* election, Duration interval) {
-  for (TimePoint due_time = Clock::now() + interval;;) {
-    co_await sleep_for(std::min(interval, kCountInterval));
+  const node::Node& node = cluster->node;
+  TimePoint due_time = Clock::now() + interval;
+  TimePoint count_time = Clock::now() + kCountInterval;
+  uint64_t session = 0;
+  int64_t min_revision = 0;
+  for (Duration delay = kCopyInterval;; co_await sleep_for(std::exchange(delay, kCopyInterval))) {
     if (!election->is_leader()) continue;
+    // The revisions of a restored etcd start anew.
+    if (const uint64_t current = node.catalog->get_session(); std::exchange(session, current) != current)
+      min_revision = 0;
+    if (node.object_store) {
+      const TimePoint start_time = Clock::now();
+      const StatusOr<int64_t> revision = co_await run_blocking(
+          node.blocking_executor, [&] { return copy_entries_to_object_storage(node, min_revision); });
+      min_revision = revision.value_or(min_revision);
+      if (revision.ok())
+        delay = std::clamp(kCopyDelayFactor * (Clock::now() - start_time), delay, kCountInterval);
+    }
     Status status;
     if (Clock::now() >= due_time) {
       due_time = Clock::now() + interval;
       status = co_await cluster->call_etcd(remove_old_operations);
     } else {
+      if (Clock::now() < count_time) continue;
+      count_time = Clock::now() + kCountInterval;
       const auto count = co_await cluster->call_etcd(
           [](catalog::EtcdClient& etcd) { return etcd.count_keys(kAuditPrefix, 0); });
       if (count.value_or(0) < kEarlyUploadEntryCount) continue;
     }
-    status.Update(co_await run_blocking(cluster->node.blocking_executor,
-                                        [cluster] { return move_entries_to_object_storage(cluster->node); }));
+    status.Update(
+        co_await run_blocking(node.blocking_executor, [&] { return move_entries_to_object_storage(node); }));
     if (!status.ok()) spdlog::warn("cannot archive the audit log yet: {}", status);
   }
 }

@@ -22,6 +22,21 @@ Json describe_tenant(const Call& call, const TenantRecord& tenant) {
   return description;
 }
 
+/// PostgreSQL quotes a value that it applies or rejects after the name of its parameter.
+std::string hide_parameter_value(std::string line) {
+  constexpr std::string_view kNamePrefix = "parameter \"";
+  const size_t prefix_index = line.find(kNamePrefix);
+  if (prefix_index == std::string::npos) return line;
+  const size_t name_index = prefix_index + kNamePrefix.size();
+  const size_t name_end_index = line.find('"', name_index);
+  if (name_end_index == std::string::npos) return line;
+  const size_t value_index = line.find('"', name_end_index + 1);
+  if (value_index == std::string::npos ||
+      !cluster_status::may_be_secret(line.substr(name_index, name_end_index - name_index)))
+    return line;
+  return line.replace(value_index, std::string::npos, cluster_status::kHiddenValue);
+}
+
 }  // namespace
 
 Task<StatusOr<TenantRecord>> read_subject_tenant(Call* call) {
@@ -115,9 +130,13 @@ Task<StatusOr<Json>> list_tenant_events(Call* call) {
 
 Task<StatusOr<Json>> read_tenant_log(Call* call) {
   CO_ASSIGN_OR_RETURN(const TenantRecord tenant, co_await read_subject_tenant(call));
-  co_return co_await tenant_client::fetch_log(
-      call->cluster->node.client.get(), list_nodes(*call), tenant,
-      call->arguments.has_tail() ? call->arguments.tail() : kDefaultLogLineCount);
+  CO_ASSIGN_OR_RETURN(Json log,
+                      co_await tenant_client::fetch_log(
+                          call->cluster->node.client.get(), list_nodes(*call), tenant,
+                          call->arguments.has_tail() ? call->arguments.tail() : kDefaultLogLineCount));
+  if (call->actor.is_admin()) co_return log;
+  for (Json& line : log["lines"]) line = hide_parameter_value(line.get<std::string>());
+  co_return log;
 }
 
 Task<StatusOr<Json>> get_tenant_url(Call* call) {

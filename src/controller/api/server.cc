@@ -1,9 +1,12 @@
 #include "controller/api/server.h"
 
+#include <poll.h>
+
 #include <boost/asio/use_future.hpp>
 
 #include "common/crypto.h"
 #include "controller/api/audit_log.h"
+#include "controller/api/stall_monitor.h"
 #include "controller/api/tokens.h"
 #include "controller/api/write_budget.h"
 #include "controller/operation/audit_entry.h"
@@ -33,23 +36,33 @@ std::string get_peer_host(int descriptor) {
   return endpoint.address().to_string();
 }
 
+bool has_peer_closed(int descriptor) {
+  pollfd entry = {.fd = descriptor, .events = POLLRDHUP};
+  return poll(&entry, 1, 0) == 1;
+}
+
 bool is_change(const Route& route) { return route.method != "GET" && !route.path.ends_with("/flush"); }
 
 class Server {
  public:
-  explicit Server(Cluster& cluster) : cluster_(&cluster) {}
+  explicit Server(Cluster& cluster) : cluster_(&cluster), stall_monitor_(cluster.node.executor) {}
 
   /// Without `token_text`, the client has the cluster secret.
   Task<StatusOr<proto::ApiResponse>> handle_request(std::optional<std::string> token_text,
-                                                    proto::ApiRequest request) {
+                                                    proto::ApiRequest request,
+                                                    std::function<bool()> is_disconnected) {
     if (request.method() == "GET" && request.path() == "/v1/openapi.json")
       co_return make_response(200, make_openapi_document());
     Call call{.cluster = cluster_};
     const Route* route = nullptr;
     const Status syntax_status = parse_request(request, route, call);
+    Status stall_status;
+    if (route != nullptr && is_change(*route))
+      stall_status = co_await stall_monitor_.check_request(is_disconnected);
     Status status = co_await identify_actor(std::move(token_text), &request, &call);
     if (route != nullptr) status.Update(authorize_call(*route, call));
     status.Update(syntax_status);
+    status.Update(stall_status);
     if (status.ok()) status = admit_call(*route, call);
     StatusOr<Json> result;
     std::optional<proto::AuditEntry> unfinished;
@@ -75,6 +88,11 @@ class Server {
     co_return make_response(classify_error(status).http_status, {{"error", error}});
   }
 
+  Task<> answer_rpc(rpc::Responder responder, proto::ApiRequest request) {
+    const auto is_disconnected = [&] { return !responder.get_connection()->is_open(); };
+    responder.reply(co_await handle_request(std::nullopt, std::move(request), is_disconnected));
+  }
+
   http::Response handle_exchange(const http::Exchange& exchange, std::string body) {
     const http::ServerRequest& message = exchange.get_request();
     proto::ApiRequest request;
@@ -88,7 +106,11 @@ class Server {
     const std::string token_text =
         authorization.starts_with("Bearer ") ? authorization.substr(authorization.find(' ') + 1) : "";
     const proto::ApiResponse response =
-        *asio::co_spawn(cluster_->node.executor, handle_request(token_text, request), asio::use_future).get();
+        *asio::co_spawn(
+             cluster_->node.executor,
+             handle_request(token_text, request, std::bind_front(has_peer_closed, exchange.get_descriptor())),
+             asio::use_future)
+             .get();
     http::Fields headers = {{"content-type", "application/json"}};
     if (response.status() == 401) headers["www-authenticate"] = "Bearer";
     return {response.status(), headers, response.body()};
@@ -169,6 +191,7 @@ class Server {
   }
 
   Cluster* cluster_;
+  StallMonitor stall_monitor_;
   WriteBudget write_budget_;
   std::map<std::string, int> refusal_counts_;
   TimePoint window_end_time_;
@@ -200,8 +223,10 @@ Json describe_error(const Status& status) {
 
 void add_api_handlers(Cluster& cluster) {
   const auto server = std::make_shared<Server>(cluster);
-  cluster.node.router->add_async_handler<proto::ApiRequest>(
-      std::bind_front(&Server::handle_request, server, std::nullopt));
+  cluster.node.router->add_handler<proto::ApiRequest>(
+      [server](const rpc::Responder& responder, proto::ApiRequest&& request, std::string_view) {
+        spawn(responder.get_connection()->get_executor(), server->answer_rpc(responder, std::move(request)));
+      });
   cluster.node.api_handler = std::bind_front(&Server::handle_exchange, server);
 }
 

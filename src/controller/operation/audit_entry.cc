@@ -48,11 +48,13 @@ proto::AuditEntry mark_unfinished(proto::AuditEntry entry) {
   return entry;
 }
 
-Status write_audit_entry(catalog::EtcdClient& etcd, const proto::AuditEntry& entry,
+Status write_audit_entry(catalog::EtcdClient& etcd, proto::AuditEntry entry,
                          const std::optional<proto::AuditEntry>& unfinished) {
+  if (unfinished) entry.set_id(unfinished->id());
   std::vector<catalog::ConditionalWrite> writes = {
       {.key = get_audit_key(entry), .value = encode_stored_message(entry)}};
-  if (unfinished) writes.push_back({.key = get_audit_key(*unfinished)});
+  if (unfinished && unfinished->time_us() != entry.time_us())
+    writes.push_back({.key = get_audit_key(*unfinished)});
   return etcd.commit_writes(writes);
 }
 

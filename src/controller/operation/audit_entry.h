@@ -16,7 +16,7 @@ std::string get_audit_key(const proto::AuditEntry& entry);
 /// Returns `entry` as it is stored before its change begins.
 proto::AuditEntry mark_unfinished(proto::AuditEntry entry);
 /// Stores `entry`, and removes the unfinished entry of the same change unless that has left etcd.
-Status write_audit_entry(catalog::EtcdClient& etcd, const proto::AuditEntry& entry,
+Status write_audit_entry(catalog::EtcdClient& etcd, proto::AuditEntry entry,
                          const std::optional<proto::AuditEntry>& unfinished);
 
 /// Adds the differences between the public fields of two records to operation.changes.

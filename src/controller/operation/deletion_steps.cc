@@ -31,7 +31,7 @@ Transition store_deletion(const StepContext& context, Deletion deletion) {
 std::optional<Transition> mark_name_reused(const StepContext& context, const TenantRecord& purged) {
   std::vector<Deletion> deletions = list_unmarked_predecessors(assess_deletions(context), purged);
   if (deletions.empty()) return std::nullopt;
-  deletions.front().set_is_name_reused(true);
+  mark_predecessor(purged, deletions.front());
   return store_deletion(context, deletions.front());
 }
 

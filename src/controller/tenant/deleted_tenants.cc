@@ -59,8 +59,8 @@ Task<StatusOr<TenantRecord>> find_deleted_tenant(Cluster* cluster, proto::Create
 Task<Status> mark_name_reused(Cluster* cluster, const std::vector<DeletionState>* states,
                               TenantRecord tenant) {
   for (const proto::Deletion& deletion : list_unmarked_predecessors(*states, tenant)) {
-    const auto result = co_await modify_deletion(cluster, deletion.tenant(), [](auto& current) {
-      if (current) current->set_is_name_reused(true);
+    const auto result = co_await modify_deletion(cluster, deletion.tenant(), [&](auto& current) {
+      if (current) mark_predecessor(tenant, *current);
       return OkStatus();
     });
     CO_RETURN_IF_ERROR(result.status());

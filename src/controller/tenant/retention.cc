@@ -46,6 +46,7 @@ Deletion make_deletion(TenantRecord tenant) {
   if (!tenant.has_history_end()) {
     tenant.clear_owner_password();
     tenant.clear_admin_password();
+    tenant.clear_former_passwords();
     tenant.clear_inherited_verifiers();
   }
   tenant.clear_abandoned_record();
@@ -68,6 +69,7 @@ void mark_purged(Deletion& deletion) {
   record.clear_retention_seconds();
   record.clear_owner_password();
   record.clear_admin_password();
+  record.clear_former_passwords();
   record.clear_inherited_verifiers();
 }
 
@@ -149,8 +151,10 @@ StatusOr<TenantRecord> select_tenant_to_purge(const std::vector<DeletionState>& 
   }
   // NotFound would pass for a finished purge, which a tenant of another project does not show.
   if (!project.empty() && std::ranges::any_of(states, [&](const DeletionState& state) {
-        return state.deletion.tenant().project() != project &&
-               has_reused_name(state.deletion.tenant(), selected);
+        const TenantRecord& record = state.deletion.tenant();
+        return record.timeline() == selected.timeline()
+                   ? state.deletion.is_name_reused_by_other_project()
+                   : record.project() != project && has_reused_name(record, selected);
       })) {
     return make_error(
         StatusCode::kFailedPrecondition,
@@ -173,10 +177,17 @@ std::vector<Deletion> list_unmarked_predecessors(const std::vector<DeletionState
                                                  const TenantRecord& tenant) {
   std::vector<Deletion> deletions;
   for (const auto& [deletion, is_retained] : states) {
-    if (is_retained && !deletion.is_name_reused() && has_reused_name(tenant, deletion.tenant()))
+    const bool is_marked = deletion.is_name_reused() && (deletion.is_name_reused_by_other_project() ||
+                                                         deletion.tenant().project() == tenant.project());
+    if (is_retained && !is_marked && has_reused_name(tenant, deletion.tenant()))
       deletions.push_back(deletion);
   }
   return deletions;
+}
+
+void mark_predecessor(const TenantRecord& later, Deletion& earlier) {
+  earlier.set_is_name_reused(true);
+  if (earlier.tenant().project() != later.project()) earlier.set_is_name_reused_by_other_project(true);
 }
 
 }  // namespace baton::controller

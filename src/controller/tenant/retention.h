@@ -40,8 +40,11 @@ StatusOr<proto::TenantRecord> select_tenant_to_purge(const std::vector<DeletionS
                                                      const proto::DeleteTenantRequest& request,
                                                      const std::string& project);
 
-/// Returns the retained timelines of earlier tenants with the name of `tenant` that lack is_name_reused.
+/// Returns the retained timelines of earlier tenants with the name of `tenant` that mark_predecessor would
+/// change.
 std::vector<proto::Deletion> list_unmarked_predecessors(const std::vector<DeletionState>& states,
                                                         const proto::TenantRecord& tenant);
+/// Records in `earlier` that `later` has had its name, before the record of `later` is removed.
+void mark_predecessor(const proto::TenantRecord& later, proto::Deletion& earlier);
 
 }  // namespace baton::controller

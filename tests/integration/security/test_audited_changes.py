@@ -1,4 +1,4 @@
-"""A change without an operation has its audit entry before it takes effect."""
+"""A change without an operation has its audit entry before it takes effect, and entries outlast etcd."""
 
 import json
 import os
@@ -8,7 +8,7 @@ import pytest
 
 from support.api import ApiClient
 from support.cluster import BATON, CLIENT_ENVIRONMENT
-from support.control_plane import list_etcd_keys
+from support.control_plane import list_etcd_keys, make_s3_client
 from support.processes import freeze_tree, resume_processes
 from support.waiting import wait_until
 
@@ -60,3 +60,23 @@ def test_change_that_spans_an_upload_has_one_entry(new_cluster, tmp_path):
         finally:
             process.kill()
     assert list_results() == ["invalid_argument"]
+
+
+def test_recent_entries_outlast_a_loss_of_etcd(cluster):
+    def list_entries():
+        return json.loads(cluster.run("audit", "--tenant=main", "--json").stdout)
+
+    def is_stored(text):
+        objects = s3_client.list_objects_v2(Bucket="baton", Prefix="audit.").get("Contents", [])
+        return any(text in s3_client.get_object(Bucket="baton", Key=entry["Key"])["Body"].read() for entry in objects)
+
+    s3_client = make_s3_client(cluster)
+    cluster.swap()
+    ApiClient(cluster, "set").fetch_result("PATCH", "/v1/tenants/main", {"cpu_weight": 7919})
+    entries = list_entries()
+    wait_until(lambda: is_stored(b"7919"), "the copy of the last entry")
+
+    cluster.wipe_nodes(["etcd-1"])
+    wait_until(lambda: cluster.run("catalog", "restore", check=False).returncode == 0, "the restoration")
+    wait_until(lambda: is_stored(b"catalog restore"), "the copy of a later entry")
+    assert list_entries() == entries

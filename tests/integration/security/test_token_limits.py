@@ -62,7 +62,10 @@ def test_purge_beside_a_namesake_of_another_project_does_not_pass_for_a_repetiti
     for method in ("PUT", "DELETE"):
         client.fetch_result(method, "/v1/tenants/namesake")
     tenant_id = find_deleted_tenant(shared_cluster, "namesake")["id"]
-    for command, *flags in (["create", "--no-start", "--project=beta"], ["delete"]):
+    for command, *flags in (["create", "--no-start", "--project=beta"], ["delete"], ["delete", "--purge", "--id"]):
+        if "--id" in flags:
+            tenants = json.loads(shared_cluster.run("tenant", "list", "--deleted", "--json").stdout)
+            flags += [tenant["id"] for tenant in tenants if (tenant["name"], tenant["project"]) == ("namesake", "beta")]
         shared_cluster.run("tenant", command, "namesake", *flags)
         status, document = client.send_request("DELETE", "/v1/tenants/namesake?purge=true&wait=60")
         assert status == 409 and f"--id {tenant_id}" in str(document)
@@ -91,6 +94,18 @@ def test_audit_log_omits_a_rejected_custom_value(shared_cluster):
     shared_cluster.run("tenant", "set", "explained", "auto_explain.log_level=undisclosed", check=False)
     text = shared_cluster.run("audit", "--tenant=explained", "--json").stdout
     assert "invalid_argument" in text and "undisclosed" not in text
+
+
+def test_log_shows_a_custom_value_only_to_an_administrator(shared_cluster):
+    def read_log(actions):
+        return "\n".join(clients[actions].fetch_result("GET", "/v1/tenants/logged/logs")["lines"])
+
+    clients = {actions: ApiClient(shared_cluster, actions) for actions in ("admin", "url")}
+    shared_cluster.create_tenant("logged")
+    shared_cluster.run("tenant", "set", "logged", "app.api_key=undisclosed", "work_mem=7MB")
+    wait_until(lambda: all(value in read_log("admin") for value in ("undisclosed", "7MB")), "the logged changes")
+    text = read_log("url")
+    assert "app.api_key" in text and "7MB" in text and "undisclosed" not in text
 
 
 def test_history_that_a_token_ends_outlasts_a_short_retention(shared_cluster):

@@ -43,7 +43,7 @@ std::vector<catalog::ConditionalWrite> advance_timeline(World& world) {
     writes.back().value.reset();
   } else if (!is_retained) {
     for (Deletion& earlier : controller::list_unmarked_predecessors(states, deletion.tenant())) {
-      earlier.set_is_name_reused(true);
+      controller::mark_predecessor(deletion.tenant(), earlier);
       add_write(earlier);
     }
     controller::mark_purged(deletion);
