@@ -6,6 +6,7 @@
 #include "backup/jobs.h"
 #include "backup/wal_comparison.h"
 #include "catalog/timeline_records.h"
+#include "consensus/term_history.h"
 #include "controller/backup/concurrency.h"
 #include "controller/backup/restoration.h"
 #include "controller/backup/tenant_holds.h"
@@ -15,6 +16,7 @@
 #include "controller/tenant/tenant_flush.h"
 #include "controller/tenant/timeline_archival.h"
 #include "log_client/log_reader.h"
+#include "log_client/stored_ends.h"
 
 namespace baton::controller {
 namespace {
@@ -59,6 +61,10 @@ bool has_expired_after_restoration(TenantRecord record, bool is_purged) {
 
 bool is_unsealed_deletion(const TenantRecord& record) {
   return record.state() == TenantRecord::DELETING && record.history_end().lsn() == 0;
+}
+
+uint64_t get_stored_commit_lsn(const proto::LogState& log) {
+  return std::min(log.commit_lsn(), log.flush_lsn());
 }
 
 Status make_divergence_error(const TenantRecord& record, std::string_view difference) {
@@ -235,10 +241,27 @@ Task<Status> BackupRun::compare_wal(TenantRecord record) {
                       }));
   if (comparison == backup::WalComparison::kDifferent)
     co_return co_await record_divergence(record, fmt::format("other commits before {}", lsn));
+  if (comparison == backup::WalComparison::kUnknown) CO_RETURN_IF_ERROR(co_await compare_terms(record));
   // Only a restored history has no keepers.
   co_return co_await check_stored_divergence(
       record, timeline,
       !record.has_keepers() || (comparison == backup::WalComparison::kEqual && lsn == copied_lsn));
+}
+
+Task<StatusOr<proto::LogState>> BackupRun::read_committed_log(TenantRecord record) {
+  CO_ASSIGN_OR_RETURN(const auto states, co_await log_client::read_quorum_states(
+                                             cluster_.node.client.get(), TimelineId(record.timeline()),
+                                             record.keepers(), kCommitTimeout));
+  co_return *std::ranges::max_element(states, {}, get_stored_commit_lsn);
+}
+
+Task<Status> BackupRun::compare_terms(TenantRecord record) {
+  if (record.has_history_end() || !committed_copies_.contains(record.timeline())) co_return OkStatus();
+  const proto::CommittedPosition position = committed_copies_.at(record.timeline()).commit_position();
+  CO_ASSIGN_OR_RETURN(const proto::LogState log, co_await read_committed_log(record));
+  if (position.lsn() > get_stored_commit_lsn(log) || log_client::contains_end(log, position))
+    co_return OkStatus();
+  co_return co_await record_divergence(record, fmt::format("other commits before {}", Lsn(position.lsn())));
 }
 
 bool BackupRun::has_final_copy(uint64_t timeline) const {
@@ -338,6 +361,14 @@ Task<StatusOr<bool>> BackupRun::attempt_copy(TenantRecord record, proto::Timelin
   // The manifests were read first, so the WAL reaches the end of each.
   copy.set_time_us(record.has_history_end() ? record.history_end().time_us() : get_unix_time_us());
   CO_ASSIGN_OR_RETURN(const Lsn commit_lsn, co_await archive_committed_wal(record));
+  if (!record.has_history_end()) {
+    CO_ASSIGN_OR_RETURN(const proto::LogState log, co_await read_committed_log(record));
+    proto::CommittedPosition& position = *copy.mutable_commit_position();
+    position.set_lsn(std::min(commit_lsn.value, get_stored_commit_lsn(log)));
+    const proto::TermStart& term = consensus::find_end_term(log.history(), Lsn(position.lsn()));
+    position.set_term(term.term());
+    position.set_nonce(term.nonce());
+  }
   proto::CopyWalRequest request;
   *request.mutable_bucket() = settings_;
   request.set_timeline(record.timeline());

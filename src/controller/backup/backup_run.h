@@ -49,6 +49,9 @@ class BackupRun {
  private:
   Task<StatusOr<bool>> attempt_copy(proto::TenantRecord record, proto::TimelineCopy previous);
   Task<StatusOr<Lsn>> archive_committed_wal(proto::TenantRecord record);
+  /// Returns the state of the keeper that knows the greatest commit position of an active timeline.
+  Task<StatusOr<proto::LogState>> read_committed_log(proto::TenantRecord record);
+  Task<Status> compare_terms(proto::TenantRecord record);
   [[nodiscard]] Status check_last_timeline(const proto::TenantRecord& record) const;
   Task<Status> check_former_timelines(proto::TenantRecord record);
   Task<Status> compare_wal(proto::TenantRecord record);

@@ -31,6 +31,24 @@ def revert_site(site, snapshot_directory):
     start_without_main(site)
 
 
+def expire_copied_wal(site, bucket, name):
+    """Writes until the retention has deleted all WAL below the end of the tenant's copy."""
+
+    def list_wal_ranges(cluster):
+        """A key ends with the object's end and start, in hexadecimal numbers of one length."""
+        return [key.rpartition("/")[2].split("-") for key in list_objects(cluster, f"{timeline}/wal/")]
+
+    def has_expired():
+        run_sql(site.get_url(name), "CREATE TABLE filler AS SELECT generate_series(1, 50000); DROP TABLE filler")
+        site.run("tenant", "flush", name)
+        return all(start_lsn >= copied_lsn for _, start_lsn in list_wal_ranges(site))
+
+    timeline = get_timeline(site, name)
+    copied_lsn, _ = max(list_wal_ranges(bucket))
+    site.run("tenant", "set", name, "--retention=1s")
+    wait_until(has_expired, "the retention", timeout=240, interval=1)
+
+
 @pytest.fixture
 def site(tmp_path):
     """A further small cluster without tenants."""
@@ -137,6 +155,24 @@ def test_diverged_copy_outlasts_the_timeline_and_the_wal_that_show_the_divergenc
     assert {name: list_items(site.get_url(name)) for name in names} == dict.fromkeys(names, [1, 2])
     bucket.run_backup(site, "create")
     assert not list_objects(bucket, "diverged/")
+
+
+def test_first_run_after_the_retention_keeps_a_copy_with_other_commits(site, bucket, tmp_path):
+    names = {"diverged", "continued"}
+    for name in names:
+        insert_item(create_item_tenant(site, name), 1)
+    bucket.run_backup(site, "create")
+    take_snapshot(site, tmp_path / "snapshot")
+    insert_item(site.get_url("diverged"), 2)
+    bucket.run_backup(site, "create", "--tenant=diverged")
+
+    revert_site(site, tmp_path / "snapshot")
+    with ThreadPoolExecutor() as executor:
+        list(executor.map(lambda name: expire_copied_wal(site, bucket, name), names))
+    entries = json.loads(bucket.run_backup(site, "create", check=False).stdout)["timelines"]
+    assert {entry["name"]: entry["state"] for entry in entries} == {"diverged": "failed", "continued": "active"}
+    bucket.run_backup(bucket, "restore", "--accept-data-loss")
+    assert list_items(bucket.get_url("diverged")) == [1, 2]
 
 
 def test_recovered_site_takes_over_the_copy_of_a_held_tenant_that_has_expired(site, bucket):
