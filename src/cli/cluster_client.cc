@@ -12,9 +12,19 @@ namespace {
 /// The short timeout skips a frozen node quickly; the long one tolerates a slow network.
 constexpr Duration kShortProbeTimeout = 300ms;
 constexpr Duration kLongProbeTimeout = 3s;
+constexpr const char* kCatalogCopyFile = "catalog.cache";
 
 bool is_controller_without_etcd(const proto::NodeStatus& status) {
   return status.role() == "controller" && status.is_catalog_stale();
+}
+
+/// `baton up` writes catalog_peers to cluster.toml, and a deployment has them in site.toml.
+std::vector<std::string> read_catalog_peers(const std::filesystem::path& directory,
+                                            Settings& cluster_settings) {
+  std::vector<std::string> peers = cluster_settings.get_list("catalog_peers");
+  if (auto site = Settings::load(directory / ClusterClient::kSiteFile, {}); site.ok())
+    std::ranges::move(site->get_list("catalog_peers"), std::back_inserter(peers));
+  return peers;
 }
 
 }  // namespace
@@ -29,7 +39,7 @@ StatusOr<std::unique_ptr<ClusterClient>> ClusterClient::open(const std::filesyst
   RETURN_IF_ERROR(settings.status());
   const std::filesystem::path secret_file = directory / settings->get_required_string("secret_file");
   auto etcd_endpoints = node::read_etcd_endpoints(*settings);
-  auto catalog_peers = settings->get_list("catalog_peers");
+  auto catalog_peers = read_catalog_peers(directory, *settings);
   std::optional<LocalLayout> layout;
   if (!settings->get_string("local.base_port", "").empty()) layout = LocalLayout::read(*settings);
   RETURN_IF_ERROR(settings->validate());
@@ -52,8 +62,14 @@ std::vector<NodeProcess> ClusterClient::list_local_nodes() const {
   return nodes;
 }
 
+std::optional<proto::CatalogSnapshot> ClusterClient::read_catalog_copy() const {
+  proto::CatalogSnapshot copy;
+  if (!read_message_file(directory_ / kCatalogCopyFile, copy).ok()) return std::nullopt;
+  return copy;
+}
+
 StatusOr<proto::CatalogSnapshot> ClusterClient::load_catalog() {
-  const std::filesystem::path copy_path = directory_ / "catalog.cache";
+  is_catalog_local_copy_ = false;
   catalog::EtcdClient etcd = make_etcd_client(600ms);
   auto snapshot = catalog::read_catalog(etcd);
   // An etcd without an identity is new or has lost its data.
@@ -61,18 +77,18 @@ StatusOr<proto::CatalogSnapshot> ClusterClient::load_catalog() {
     if (const StatusOr<uint32_t> level = catalog::read_feature_level(etcd); level.ok())
       feature_level_ = *level;
     RETURN_IF_ERROR(check_feature_level_is_known(feature_level_.value_or(0), "etcd"));
-    write_message_file(copy_path, *snapshot, Durability::kUnsynced).IgnoreError();
+    write_message_file(directory_ / kCatalogCopyFile, *snapshot, Durability::kUnsynced).IgnoreError();
     return snapshot;
   }
-  proto::CatalogSnapshot copy;
-  const bool has_copy = read_message_file(copy_path, copy).ok();
+  const std::optional<proto::CatalogSnapshot> copy = read_catalog_copy();
   std::vector<std::string> addresses = catalog_peers_;
-  for (const auto& record : copy.nodes()) {
+  for (const auto& record : (copy ? *copy : proto::CatalogSnapshot::default_instance()).nodes()) {
     if (record.role() == "proxy") addresses.push_back(record.node().address());
   }
   auto cached = run(node::fetch_cached_catalog(&client_, addresses, 500ms));
   if (cached.ok() && cached->catalog_id() != 0) return cached;
-  if (has_copy) return copy;
+  is_catalog_local_copy_ = copy.has_value();
+  if (copy) return *copy;
   if (snapshot.ok()) return snapshot;
   return add_context(snapshot.status(), "cannot read the catalog (is the cluster running?)");
 }

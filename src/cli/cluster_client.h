@@ -19,6 +19,7 @@ inline constexpr Duration kControllerTimeout = 120s;
 class ClusterClient {
  public:
   static constexpr const char* kClusterFile = "cluster.toml";
+  static constexpr const char* kSiteFile = "site.toml";
 
   static StatusOr<std::unique_ptr<ClusterClient>> open(const std::filesystem::path& directory);
 
@@ -38,6 +39,11 @@ class ClusterClient {
   /// within 1.5 s. Later calls return the same snapshot until `invalidate_catalog`.
   StatusOr<const proto::CatalogSnapshot*> get_catalog();
   void invalidate_catalog() { catalog_.reset(); }
+  /// Whether get_catalog has returned this directory's copy, which may lack later changes.
+  [[nodiscard]] bool is_catalog_local_copy() const { return is_catalog_local_copy_; }
+  /// Returns this directory's copy of the catalog. Thread-safe.
+  [[nodiscard]] std::optional<proto::CatalogSnapshot> read_catalog_copy() const;
+  [[nodiscard]] const std::vector<std::string>& get_catalog_peers() const { return catalog_peers_; }
 
   /// Returns the cluster's feature level if get_catalog has read etcd.
   [[nodiscard]] std::optional<uint32_t> get_feature_level() const { return feature_level_; }
@@ -87,6 +93,7 @@ class ClusterClient {
   std::vector<std::string> catalog_peers_;
   std::optional<LocalLayout> local_layout_;
   std::optional<proto::CatalogSnapshot> catalog_;
+  bool is_catalog_local_copy_ = false;
   std::optional<uint32_t> feature_level_;
 };
 

@@ -50,6 +50,9 @@ StatusOr<std::string> start_cluster(const std::filesystem::path& directory, cons
   RETURN_IF_ERROR(wait_for_registration(*cluster));
   ASSIGN_OR_RETURN(const auto tenant, find_or_create_default_tenant(*cluster));
   RETURN_IF_ERROR(wait_until_serving(*cluster, tenant));
+  // This saves the copy that `status` shows after `down`.
+  cluster->invalidate_catalog();
+  cluster->get_catalog().IgnoreError();
   ASSIGN_OR_RETURN(const auto controllers, cluster->list_nodes("controller"));
   if (!controllers.empty() && !controllers.front().http_address().empty())
     fmt::print(stderr, "Console: {}/\n", make_http_url(controllers.front().http_address()));

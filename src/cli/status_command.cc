@@ -1,3 +1,6 @@
+#include <absl/synchronization/notification.h>
+
+#include <future>
 #include <map>
 
 #include "cli/commands.h"
@@ -42,17 +45,77 @@ void warn_if_no_node_answers(const std::vector<proto::NodeRecord>& nodes,
   if (!error.ok()) fmt::print(stderr, "warning: no node answers: {}\n", error);
 }
 
-NodeReports query_nodes(ClusterClient& cluster, const std::vector<proto::NodeRecord>& nodes) {
-  NodeReports reports;
+/// By address: the error of a node that has not answered within kNodeTimeout.
+using TimeoutErrors = std::map<std::string, Status>;
+
+Task<Status> probe_node(const ClusterClient* cluster, rpc::Client* client, Executor blocking_executor,
+                        proto::NodeRecord record, TimeoutErrors* errors) {
+  const TimePoint deadline = Clock::now() + cluster_status::kNodeTimeout;
+  Status status;
+  if (record.role() == "etcd") {
+    NodeReports reports;
+    status = co_await cluster_status::query_etcd(blocking_executor, record.node(), cluster->get_etcd_tls(),
+                                                 &reports);
+  } else {
+    status = (co_await client->call<proto::NodeStatus>(record.node().address(), proto::GetNodeStatusRequest(),
+                                                       cluster_status::kNodeTimeout))
+                 .status();
+  }
+  if (!status.ok() && Clock::now() >= deadline) (*errors)[record.node().address()] = status;
+  co_return status;
+}
+
+/// Probes the nodes that are known without the current catalog. Thread-safe.
+TimeoutErrors find_unresponsive_nodes(const ClusterClient& cluster) {
+  std::vector<proto::NodeRecord> nodes =
+      list_all_nodes(cluster, cluster.read_catalog_copy().value_or(proto::CatalogSnapshot()));
+  for (const std::string& address : cluster.get_catalog_peers())
+    nodes.emplace_back().mutable_node()->set_address(address);
+  asio::io_context context(1);
+  rpc::Client client(context.get_executor(), cluster.get_secret().get_cluster_credential());
   asio::thread_pool pool(cluster.get_etcd_endpoints().size());
+  TimeoutErrors errors;
   std::vector<Task<Status>> tasks;
   tasks.reserve(nodes.size());
-  for (const auto& record : nodes) {
-    tasks.push_back(
-        record.role() == "etcd"
-            ? cluster_status::query_etcd(pool.get_executor(), record.node(), cluster.get_etcd_tls(), &reports)
-            : cluster_status::query_node(&cluster.get_client(), record, &reports));
-  }
+  for (const auto& record : nodes)
+    tasks.push_back(probe_node(&cluster, &client, pool.get_executor(), record, &errors));
+  run_until_complete(context, await_all(std::move(tasks)));
+  return errors;
+}
+
+/// A frozen machine delays both the catalog and its own nodes' answers. If the catalog is late, this waits
+/// for both at the same time.
+std::pair<StatusOr<const proto::CatalogSnapshot*>, TimeoutErrors> load_catalog_and_probe_nodes(
+    ClusterClient& cluster) {
+  constexpr Duration kProbeDelay = 100ms;
+  absl::Notification catalog_loaded;
+  std::future<TimeoutErrors> errors = std::async(std::launch::async, [&] {
+    return catalog_loaded.WaitForNotificationWithTimeout(absl::FromChrono(kProbeDelay))
+               ? TimeoutErrors()
+               : find_unresponsive_nodes(cluster);
+  });
+  auto catalog = cluster.get_catalog();
+  catalog_loaded.Notify();
+  return {std::move(catalog), errors.get()};
+}
+
+NodeReports query_nodes(ClusterClient& cluster, const std::vector<proto::NodeRecord>& nodes,
+                        const TimeoutErrors& timeout_errors) {
+  NodeReports reports;
+  asio::thread_pool pool(cluster.get_etcd_endpoints().size());
+  const auto query = [&](proto::NodeRecord record) -> Task<Status> {
+    if (const auto error = timeout_errors.find(record.node().address()); error != timeout_errors.end()) {
+      reports.add_registration(record);
+      co_return error->second;
+    }
+    if (record.role() != "etcd")
+      co_return co_await cluster_status::query_node(&cluster.get_client(), record, &reports);
+    co_return co_await cluster_status::query_etcd(pool.get_executor(), record.node(), cluster.get_etcd_tls(),
+                                                  &reports);
+  };
+  std::vector<Task<Status>> tasks;
+  tasks.reserve(nodes.size());
+  for (const auto& record : nodes) tasks.push_back(query(record));
   warn_if_no_node_answers(nodes, cluster.run(await_all(std::move(tasks))));
   return reports;
 }
@@ -121,7 +184,14 @@ Json sort_by_health(const Json& tenants) {
 }
 
 Status print_status(ClusterClient& cluster, bool is_json) {
-  const Json document = make_status_document(cluster);
+  Status catalog_error;
+  const Json document = make_status_document(cluster, &catalog_error);
+  if (cluster.is_catalog_local_copy()) {
+    fmt::print(stderr,
+               "warning: neither etcd nor a node has sent the catalog; the copy in {} may lack later nodes "
+               "and tenants\n",
+               cluster.get_directory().string());
+  }
   if (is_json) {
     print_json(document);
   } else {
@@ -132,16 +202,18 @@ Status print_status(ClusterClient& cluster, bool is_json) {
     print_problems(document);
     print_waits(document["nodes"]);
   }
-  return OkStatus();
+  return add_context(catalog_error, "the tenants and the registered nodes are unknown");
 }
 
 }  // namespace
 
-Json make_status_document(ClusterClient& cluster) {
+Json make_status_document(ClusterClient& cluster, Status* catalog_error) {
+  const auto [loaded_catalog, timeout_errors] = load_catalog_and_probe_nodes(cluster);
+  if (catalog_error != nullptr) *catalog_error = loaded_catalog.status();
   const proto::CatalogSnapshot& catalog =
-      *cluster.get_catalog().value_or(&proto::CatalogSnapshot::default_instance());
+      *loaded_catalog.value_or(&proto::CatalogSnapshot::default_instance());
   const auto nodes = list_all_nodes(cluster, catalog);
-  const NodeReports reports = query_nodes(cluster, nodes);
+  const NodeReports reports = query_nodes(cluster, nodes, timeout_errors);
   const auto local_nodes = cluster.list_local_nodes();
   Json document = {{"nodes", Json::array()}, {"tenants", Json::array()}};
   const std::optional<uint32_t> level = cluster.get_feature_level();
