@@ -175,6 +175,7 @@ Status run_node(const std::string& role, ServiceFactory make_service, Settings s
   node->events = std::make_unique<EventLog>(options.id, node->data_directory / "events");
 
   auto signals = std::make_shared<asio::signal_set>(*context, SIGTERM, SIGINT);
+  node->router->check_address = std::bind_front(check_dialed_address, std::cref(*node));
   add_common_handlers(*node, *service);
   add_wait_list_handler(*node, *service);
   RETURN_IF_ERROR(service->start(*node));

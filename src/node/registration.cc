@@ -2,6 +2,7 @@
 
 #include <unistd.h>
 
+#include <array>
 #include <thread>
 
 #include "catalog/feature_level.h"
@@ -11,6 +12,7 @@
 namespace baton::node {
 namespace {
 
+constexpr std::array kRoles = {"agent", "blob", "controller", "keeper", "pageserver", "proxy"};
 constexpr Duration kLevelCheckInterval = 1s;
 /// Earlier failures are usual, because etcd starts at the same time.
 constexpr int kReportedAttempt = 10;
@@ -68,7 +70,7 @@ Status restore_registration(const Node& node, int64_t& revision) {
 /// Returns the lowest and the highest level of the nodes in the cached catalog, including this one.
 std::pair<uint32_t, uint32_t> get_level_range(const Node& node) {
   std::pair range(get_program_feature_level(), get_program_feature_level());
-  for (const char* role : {"agent", "blob", "controller", "keeper", "pageserver", "proxy"}) {
+  for (const char* role : kRoles) {
     for (const catalog::NodePtr& peer : node.catalog->list_nodes(role))
       range = {std::min(range.first, peer->feature_level()), std::max(range.second, peer->feature_level())};
   }
@@ -85,6 +87,18 @@ Status claim_data_directory(const Node& node) {
   }
   if (level) wait_for_etcd_upgrade(node);
   return write_directory_level(node, kMinFeatureLevel);
+}
+
+StatusOr<bool> check_dialed_address(const Node& node, const std::string& address) {
+  if (address == node.record.node().address()) return true;
+  for (const char* role : kRoles) {
+    for (const catalog::NodePtr& peer : node.catalog->list_nodes(role)) {
+      if (peer->node().address() != address || peer->node().id() == node.get_id()) continue;
+      return make_error(StatusCode::kUnavailable, "{} is the address of {}, but resolves to {}", address,
+                        peer->node().id(), node.get_id());
+    }
+  }
+  return false;
 }
 
 Task<> maintain_registration(Node* node) {

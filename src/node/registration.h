@@ -14,4 +14,8 @@ Status claim_data_directory(const Node& node);
 /// Exits the process if this program does not know that level.
 Task<> maintain_registration(Node* node);
 
+/// Implements rpc::Router::check_address. A role has the same port on every machine, so an outdated host name
+/// can lead a client to the wrong node.
+StatusOr<bool> check_dialed_address(const Node& node, const std::string& address);
+
 }  // namespace baton::node

@@ -63,7 +63,7 @@ StatusOr<Channel> Channel::connect(std::string_view address, const Credential& c
   channel.is_client_ = true;
   channel.tls_ = std::make_unique<TlsSession>(credential);
   RETURN_IF_ERROR(channel.tls_->encrypt(channel.plaintext_, channel.output_));
-  if (preamble.empty()) append_hello_frame(channel.plaintext_);
+  if (preamble.empty()) append_hello_frame(channel.plaintext_, address);
   return channel;
 }
 

@@ -25,6 +25,7 @@ constexpr Duration kLookupPollInterval = 1ms;
 constexpr Duration kMaxResolveTime = 2s;
 constexpr size_t kMaxHandshakeBytes = 1024;
 constexpr Duration kHandshakeTimeout = 10s;
+constexpr Duration kAddressCheckInterval = 1s;
 /// Output beyond this is written at once, while it is still in the CPU cache.
 constexpr size_t kEagerFlushBytes = 256 * kKiB;
 constexpr size_t kRetainedOutputBytes = 32 * kMiB;
@@ -132,11 +133,11 @@ Connection::Connection(tcp::socket socket, std::shared_ptr<const Router> router,
 
 Task<StatusOr<ConnectionPtr>> Connection::connect(std::string address, Credential credential,
                                                   Duration timeout, std::shared_ptr<const Router> router) {
-  CO_ASSIGN_OR_RETURN(auto socket, co_await connect_socket(std::move(address), timeout));
+  CO_ASSIGN_OR_RETURN(auto socket, co_await connect_socket(address, timeout));
   auto connection =
       std::make_shared<Connection>(std::move(socket), std::move(router),
                                    std::make_unique<TlsSession>(std::move(credential)), kMaxReplyBytes);
-  append_hello_frame(connection->plaintext_);
+  append_hello_frame(connection->plaintext_, address);
   connection->schedule_flush();
   connection->start_read();
   co_return connection;
@@ -219,8 +220,23 @@ Status Connection::handle_hello(const Frame& frame) {
     spdlog::warn("rejected a connection from {}: {}", peer_address_, refusal);
     return refusal;
   }
+  RETURN_IF_ERROR(check_dialed_address(hello.address()));
   is_awaiting_hello_ = false;
   reader_.set_max_frame_bytes(kMaxRequestBytes);
+  return OkStatus();
+}
+
+Status Connection::check_dialed_address(const std::string& address) {
+  if (router_ == nullptr || !router_->check_address || address.empty()) return OkStatus();
+  ASSIGN_OR_RETURN(const bool is_own_address, router_->check_address(address));
+  if (is_own_address) return OkStatus();
+  // This node may not know yet that the address is another node's.
+  auto timer = std::make_shared<asio::steady_timer>(get_executor(), kAddressCheckInterval);
+  timer->async_wait([timer, address, weak_connection = weak_from_this()](error_code) {
+    const auto self = weak_connection.lock();
+    if (!self || !self->is_open()) return;
+    if (const Status status = self->check_dialed_address(address); !status.ok()) self->close(status);
+  });
   return OkStatus();
 }
 

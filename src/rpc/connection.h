@@ -98,6 +98,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   void handle_input(boost::system::error_code error, size_t size_bytes);
   Status handle_frames();
   Status handle_hello(const Frame& frame);
+  Status check_dialed_address(const std::string& address);
   void complete_call(const Frame& frame);
   void schedule_flush();
 

@@ -80,8 +80,9 @@ void append_error_frame(std::string& output, uint64_t request_id, const Status& 
   append_frame(output, FrameKind::kError, request_id, message);
 }
 
-void append_hello_frame(std::string& output) {
+void append_hello_frame(std::string& output, std::string_view address) {
   proto::Hello hello;
+  hello.set_address(std::string(address));
   hello.set_feature_level(get_program_feature_level());
   hello.set_version(std::string(get_program_version()));
   append_frame(output, FrameKind::kNotification, 0, hello);

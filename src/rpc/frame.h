@@ -74,8 +74,8 @@ void append_frame(std::string& output, FrameKind kind, uint64_t request_id, cons
 
 void append_error_frame(std::string& output, uint64_t request_id, const Status& error);
 
-/// Appends the first frame of a connection.
-void append_hello_frame(std::string& output);
+/// Appends the first frame of a connection to `address`.
+void append_hello_frame(std::string& output, std::string_view address = {});
 
 /// Splits a byte stream into verified frames. Performs no I/O.
 class FrameReader {

@@ -92,6 +92,10 @@ class Router {
     return handler->second(responder, frame);
   }
 
+  /// If set, returns whether the address that a client has dialed is this node's own. An error refuses the
+  /// connection. The call is repeated for as long as it returns false.
+  std::function<StatusOr<bool>(const std::string& address)> check_address;
+
  private:
   template <class Result>
   static Task<> send_result(Responder responder, Task<Result> task) {

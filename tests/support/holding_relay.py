@@ -14,12 +14,12 @@ from support.addresses import reserve_loopback_host
 class HoldingRelay:
     """Holds the first request that matches `pattern` while should_hold() is true, or with holds_reply its reply."""
 
-    def __init__(self, server_url, pattern="(?!)", holds_reply=True, should_hold=lambda: True):
+    def __init__(self, server_url, pattern="(?!)", holds_reply=True, should_hold=lambda: True, address=None):
         parameters = conninfo_to_dict(server_url)
         self._server_address = (parameters["host"], int(parameters["port"]))
         self._pattern, self._holds_reply = re.compile(pattern.encode()), holds_reply
         self._should_hold = should_hold
-        self._listener = socket.create_server((reserve_loopback_host(), 0))
+        self._listener = socket.create_server(address or (reserve_loopback_host(), 0))
         host, port = self._listener.getsockname()
         self.address = f"{host}:{port}"
         self.url = make_conninfo(server_url, host=host, port=port, sslmode="disable")

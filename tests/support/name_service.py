@@ -21,10 +21,10 @@ NODE_IDS = "keeper-1 keeper-2 keeper-3 pageserver-1 pageserver-2 agent-1 agent-2
 
 
 class NameServer:
-    """Answers with `addresses` for every name, except that the names in `silent_names` get no reply."""
+    """Answers with `addresses` for every name that is not in `addresses_by_name`. `silent_names` get no reply."""
 
     def __init__(self, addresses):
-        self.addresses, self.silent_names = addresses, set()
+        self.addresses, self.addresses_by_name, self.silent_names = addresses, {}, set()
         self._socket = socket.socket(socket.AF_INET, socket.SOCK_DGRAM)
         self._socket.bind((NAME_SERVER_HOST, 53))
         self._socket.settimeout(0.1)
@@ -45,12 +45,13 @@ class NameServer:
                     self._socket.sendto(reply, client)
 
     def _make_reply(self, query):
-        if query[13 : 13 + query[12]].decode() in self.silent_names:
+        name = query[13 : 13 + query[12]].decode()
+        if name in self.silent_names:
             return None
         name_end = query.index(0, 12) + 1
         (query_type,) = struct.unpack_from("!H", query, name_end)
         answers = []
-        for address in self.addresses:
+        for address in self.addresses_by_name.get(name, self.addresses):
             family, record_type = (socket.AF_INET6, TYPE_AAAA) if ":" in address else (socket.AF_INET, TYPE_A)
             if record_type == query_type:
                 data = socket.inet_pton(family, address)

@@ -3,16 +3,20 @@
 import contextlib
 import os
 import time
+import tomllib
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import psycopg
 
+from support.addresses import reserve_loopback_host
 from support.computes import crash_primary
+from support.holding_relay import HoldingRelay
 from support.name_service import NODE_IDS, replace_resolver_configuration, run_with_host_names
 from support.namespaces import needs_namespaces
+from support.node_options import spawn_node
 from support.pgbench_tables import execute_on
-from support.processes import kill_tree
+from support.processes import kill_tree, kill_trees
 from support.storage import get_value
 from support.waiting import wait_until
 
@@ -115,3 +119,58 @@ def test_reachable_address_is_first_again_after_an_answer_that_lacked_it():
         wait_until(lambda: expected in read_keeper_addresses(), "the reachable address to be first again")
 
     run_with_host_names(check_cluster, extra_addresses=["::1"])
+
+
+def test_no_connection_stays_with_the_node_that_an_outdated_name_has_reached():
+    def check_cluster(cluster, name_server):
+        cluster.query("CREATE TABLE parcel (id int)")
+        ports = {node["id"]: int(node["address"].rpartition(":")[2]) for node in cluster.list_nodes("keeper")}
+        moved_ids, wrong_host = ["keeper-1", "keeper-3"], reserve_loopback_host()
+        with contextlib.ExitStack() as stack:
+            # As in a deployment, the wrong machine has its keeper on the same port.
+            for node_id in moved_ids:
+                url = f"host={cluster.host} port={ports['keeper-2']}"
+                stack.enter_context(HoldingRelay(url, address=(wrong_host, ports[node_id])))
+            kill_trees([cluster.get_node(node_id)["pid"] for node_id in moved_ids])
+            name_server.addresses_by_name = {node_id: [wrong_host] for node_id in moved_ids}
+            time.sleep(6)  # The duration of the fault, in which the nodes connect to wrong_host.
+            assert [cluster.get_node(node_id)["state"] for node_id in moved_ids] == ["down", "down"]
+
+            name_server.addresses_by_name = {}
+            for node_id in moved_ids:
+                cluster.start_node(node_id)
+
+            def insert_row():
+                with contextlib.suppress(psycopg.OperationalError):
+                    return cluster.query("INSERT INTO parcel VALUES (1) RETURNING id")
+
+            wait_until(insert_row, "a write")
+
+    run_with_host_names(check_cluster)
+
+
+def test_status_shows_a_lost_node_down_although_another_has_its_address(cluster):
+    address = cluster.get_node("keeper-1")["address"]
+    cluster.kill_node("keeper-1")
+    with spawn_node(cluster, "keeper-1", "--id=keeper-9", "--data_dir=data/keeper-9") as process:
+        try:
+            nodes = wait_until(lambda: (nodes := cluster.list_nodes("keeper"))[3:] and nodes, "the registration")
+            cluster.wait_until_up("keeper-9")
+            assert nodes[3]["address"] == address and cluster.get_node("keeper-1")["state"] == "down"
+        finally:
+            process.kill()
+
+
+def test_etcd_listens_on_a_host_name():
+    def check_cluster(cluster, _):
+        cluster.stop_node("etcd-1")
+        settings = tomllib.loads((cluster.directory / "nodes/etcd-1.toml").read_text())
+        flags = [f"--{key}={settings[key].replace(cluster.host, 'etcd.test')}" for key in ("listen", "peer_listen")]
+        with spawn_node(cluster, "etcd-1", *flags, f"--advertise_host={cluster.host}") as process:
+            try:
+                wait_until(lambda: process.poll() or cluster.get_node("etcd-1")["state"] == "up", "etcd")
+                assert process.poll() is None
+            finally:
+                process.terminate()
+
+    run_with_host_names(check_cluster)
