@@ -3,6 +3,7 @@
 #include "cli/commands.h"
 #include "cli/roles.h"
 #include "common/address.h"
+#include "node/node_options.h"
 
 namespace baton::cli {
 namespace {
@@ -40,7 +41,6 @@ constexpr std::array<Listener, 11> kListeners = {{{"proxy", "primary_listen", 0}
 constexpr int kHttpPortDistance = 10;
 constexpr int kFirstComputeOffset = 100;
 constexpr std::array<std::string_view, 3> kObjectStoreRoles = {"keeper", "pageserver", "controller"};
-constexpr const char* kSiteFile = "site.toml";
 
 /// Returns the keys of the site that apply to `role`: those of its table, then the shared ones.
 Values select_site_values(const Values& site, const std::string& role) {
@@ -74,9 +74,9 @@ StatusOr<std::string> format_etcd_members(const std::vector<std::string>& endpoi
 
 /// Returns the keys of site.toml and cluster.toml, and the defaults that follow from them.
 StatusOr<Values> read_site_values(const fs::path& directory) {
-  ASSIGN_OR_RETURN(const Settings site, Settings::load(directory / kSiteFile, {}));
+  ASSIGN_OR_RETURN(const Settings site, Settings::load(directory / ClusterClient::kSiteFile, {}));
   ASSIGN_OR_RETURN(Settings cluster, Settings::load(directory / ClusterClient::kClusterFile, {}));
-  ASSIGN_OR_RETURN(const std::string members, format_etcd_members(cluster.get_list("etcd")));
+  ASSIGN_OR_RETURN(const std::string members, format_etcd_members(node::read_etcd_endpoints(cluster)));
   Values values = site.get_values();
   values.merge(cluster.get_values());
   values["secret_file"] = directory / values["secret_file"];
@@ -115,7 +115,7 @@ Status check_node_values(const std::string& role, const Values& values) {
     // As a flag, such a key would become another one.
     if (key.find_first_of("-=") != std::string::npos)
       return make_error(StatusCode::kInvalidArgument, "{}: unknown setting {:?}; keys have underscores",
-                        kSiteFile, key);
+                        ClusterClient::kSiteFile, key);
     flags.push_back(fmt::format("--{}={}", key, value));
   }
   ASSIGN_OR_RETURN(Settings settings, Settings::load({}, flags));

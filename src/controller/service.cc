@@ -24,6 +24,7 @@
 #include "controller/tenant/tombstones.h"
 #include "controller/usage/usage_collector.h"
 #include "controller/usage/usage_documents.h"
+#include "node/node_options.h"
 
 namespace baton::controller {
 namespace {
@@ -89,7 +90,7 @@ class ControllerService : public node::Service {
         load_window_(settings.get_duration("load_window", 5min)),
         max_shard_bytes_(settings.get_size("max_shard_size", 128 * kGiB)),
         min_keeper_count_(settings.get_integer("min_keepers", kKeeperCount, 1, kKeeperCount)),
-        etcd_endpoints_(settings.get_list("etcd")) {
+        etcd_endpoints_(node::read_etcd_endpoints(settings)) {
     if (backup_interval_ < 1s) settings.reject("backup_interval", "the minimum is 1s");
     if (load_window_ < 3s || load_window_ > 5min)
       settings.reject("load_window", "it must be from 3s to 5min");

@@ -1,5 +1,6 @@
 #include "etcd/launcher.h"
 
+#include <absl/strings/strip.h>
 #include <spdlog/spdlog.h>
 #include <sys/stat.h>
 #include <sys/wait.h>
@@ -12,6 +13,7 @@
 #include "etcd/membership.h"
 #include "node/node_options.h"
 #include "rpc/credential.h"
+#include "rpc/server.h"
 
 namespace baton::etcd_member {
 namespace {
@@ -67,10 +69,38 @@ bool sleep_unless_stopped() {
   return sigtimedwait(&stop_signals, nullptr, &kRestartDelay) <= 0;
 }
 
+/// With a log, etcd ignores how it is told to start.
+bool has_log(Settings& settings) {
+  std::error_code error;
+  return fs::exists(fs::path(settings.get_required_string("data_dir")) / "member/wal", error);
+}
+
+/// etcd listens only on IP addresses.
+StatusOr<std::string> resolve_listen_url(Settings& settings, const std::string& key) {
+  HostPort address = node::read_address(settings, key);
+  if (!is_ip_address(address.host) && !is_loopback_host(address.host)) {
+    asio::io_context context;
+    ASSIGN_OR_RETURN(const auto listener, rpc::open_listener(context.get_executor(), to_string(address)));
+    address.host = listener.local_endpoint().address().to_string();
+  }
+  return "https://" + to_string(address);
+}
+
+/// etcd exits unless it finds itself in `members`.
+void check_own_entry(Settings& settings, const std::vector<std::string>& members) {
+  const std::string prefix = settings.get_required_string("id") + "=";
+  const std::string suffix = fmt::format(":{}", node::read_address(settings, "peer_listen").port);
+  const auto is_own_entry = [&](const std::string& member) {
+    return member.starts_with(prefix) && absl::EndsWith(absl::StripSuffix(member, "/"), suffix);
+  };
+  if (members.empty() || has_log(settings) || std::ranges::any_of(members, is_own_entry)) return;
+  settings.reject("members",
+                  fmt::format("{} lacks this member, {}{}; spell its host and port as in the etcd URLs",
+                              fmt::join(members, ","), prefix, read_peer_url(settings)));
+}
+
 StatusOr<std::optional<std::string>> prepare_start(Settings& settings) {
-  // With a log, etcd ignores how it is told to start.
-  const fs::path log_directory = fs::path(settings.get_required_string("data_dir")) / "member/wal";
-  if (std::error_code error; fs::exists(log_directory, error)) return kEtcdJoinArgument;
+  if (has_log(settings)) return kEtcdJoinArgument;
   EmptyEtcdMember self = {read_peer_url(settings), settings.get_required_string("peer_listen"),
                           settings.get_required_string("listen"), settings.get_list("members")};
   for (std::string& url : self.configured_urls) url.erase(0, url.find('=') + 1);
@@ -84,6 +114,9 @@ StatusOr<std::optional<std::string>> prepare_start(Settings& settings) {
 /// etcd. Requires that SIGTERM, SIGINT and SIGCHLD are blocked.
 Status run_member(Settings& settings, std::vector<std::string> arguments) {
   RETURN_IF_ERROR(write_identity(settings));
+  ASSIGN_OR_RETURN(const std::string client_url, resolve_listen_url(settings, "listen"));
+  ASSIGN_OR_RETURN(const std::string peer_url, resolve_listen_url(settings, "peer_listen"));
+  arguments.insert(arguments.end(), {"--listen-client-urls=" + client_url, "--listen-peer-urls=" + peer_url});
   ASSIGN_OR_RETURN(const std::optional<std::string> start_argument, prepare_start(settings));
   if (!start_argument) return OkStatus();
   arguments.push_back(*start_argument);
@@ -131,7 +164,6 @@ Status supervise_member(Settings& settings, const std::vector<std::string>& argu
 StatusOr<std::vector<std::string>> make_etcd_arguments(Settings& settings) {
   const std::string id = settings.get_required_string("id");
   const HostPort client_address = node::read_address(settings, "listen");
-  const HostPort peer_address = node::read_address(settings, "peer_listen");
   const std::string advertised_host = read_advertised_host(settings);
   const std::string data_directory = settings.get_required_string("data_dir");
   const std::string peer_url = read_peer_url(settings);
@@ -140,6 +172,7 @@ StatusOr<std::vector<std::string>> make_etcd_arguments(Settings& settings) {
     if (member.find("=https://") == std::string::npos)
       settings.reject("members", fmt::format("{:?} is not ID=https://HOST:PORT", member));
   }
+  check_own_entry(settings, members);
   const uint64_t quota_bytes = settings.get_size("quota", 2 * kGiB);
   settings.get_required_string("secret_file");
   RETURN_IF_ERROR(settings.validate());
@@ -147,9 +180,8 @@ StatusOr<std::vector<std::string>> make_etcd_arguments(Settings& settings) {
 
   std::vector<std::string> arguments = {
       "etcd", "--name=" + id, "--data-dir=" + data_directory,
-      "--listen-client-urls=https://" + to_string(client_address),
       "--advertise-client-urls=https://" + to_string(HostPort{advertised_host, client_address.port}),
-      "--listen-peer-urls=https://" + to_string(peer_address), "--initial-advertise-peer-urls=" + peer_url,
+      "--initial-advertise-peer-urls=" + peer_url,
       fmt::format("--initial-cluster={}", fmt::join(members, ",")), "--auto-compaction-mode=revision",
       "--auto-compaction-retention=10000", fmt::format("--quota-backend-bytes={}", quota_bytes),
       // The authority issues certificates only to this cluster, and a peer's source address can be any.
@@ -172,7 +204,10 @@ Status run_etcd(Settings& settings) {
   umask(S_IRWXG | S_IRWXO);
   // A relocatable build carries its own etcd; otherwise env searches PATH.
   if (const auto bundled = get_install_directory() / "bin/etcd"; fs::exists(bundled)) arguments[0] = bundled;
-  arguments.insert(arguments.begin(), "/usr/bin/env");
+  // etcd would use a proxy for its peers, and for the connection from its JSON gateway to itself.
+  arguments.insert(arguments.begin(),
+                   {"/usr/bin/env", "-u", "http_proxy", "-u", "HTTP_PROXY", "-u", "https_proxy", "-u",
+                    "HTTPS_PROXY", "-u", "all_proxy", "-u", "ALL_PROXY"});
   return supervise_member(settings, arguments);
 }
 

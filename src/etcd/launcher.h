@@ -7,7 +7,7 @@
 
 namespace baton::etcd_member {
 
-/// Translates the settings of `baton serve etcd` into etcd's command line.
+/// Translates the settings of `baton serve etcd` into etcd's command line, without the listen URLs.
 StatusOr<std::vector<std::string>> make_etcd_arguments(Settings& settings);
 
 /// Runs etcd as a child process until SIGTERM or SIGINT, and restarts it after it has exited on a full disk.

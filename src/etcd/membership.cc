@@ -54,6 +54,20 @@ Status change_members(http::Client& client, const std::string& client_url, std::
                     client_url, response.ok() ? response->body : response.status().ToString());
 }
 
+/// The address of a lost member may now be that of another one, or of an empty one such as this.
+bool is_member_running(http::Client& client, const Member& member) {
+  const auto members = fetch_members(client, member.peer_url);
+  if (!members.ok() || members->empty()) return false;
+  const auto response = client.send({.method = "POST",
+                                     .url = member.client_url + "/v3/cluster/member/list",
+                                     .body = "{}",
+                                     .idle_timeout = kListTimeout});
+  if (!response.ok()) return true;
+  const Json reply = Json::parse(response->body, nullptr, /*allow_exceptions=*/false);
+  const Json::json_pointer id_path("/header/member_id");
+  return !reply.contains(id_path) || reply[id_path] == std::to_string(member.id);
+}
+
 /// Returns the member whose position `self` takes, or null.
 const Member* find_replaced_member(http::Client& client, const std::vector<Member>& members,
                                    const EmptyEtcdMember& self) {
@@ -61,7 +75,7 @@ const Member* find_replaced_member(http::Client& client, const std::vector<Membe
   if (member == members.end()) {
     member = std::ranges::find_if(members, [&](const Member& candidate) {
       return std::ranges::count(self.configured_urls, candidate.peer_url) == 0 &&
-             !fetch_members(client, candidate.peer_url).ok();
+             !is_member_running(client, candidate);
     });
   }
   return member == members.end() ? nullptr : &*member;

@@ -62,7 +62,8 @@ HostPort read_address(Settings& settings, const std::string& key) {
 std::vector<std::string> read_etcd_endpoints(Settings& settings) {
   std::vector<std::string> endpoints = settings.get_list("etcd");
   if (endpoints.empty()) settings.reject("etcd", "list the endpoints, such as https://127.0.0.1:2379");
-  for (const std::string& endpoint : endpoints) {
+  for (std::string& endpoint : endpoints) {
+    endpoint.erase(endpoint.find_last_not_of('/') + 1);
     if (!is_encrypted_or_local(endpoint))
       settings.reject("etcd", fmt::format("{:?} is not an https:// URL", endpoint));
   }

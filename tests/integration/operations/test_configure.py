@@ -1,4 +1,4 @@
-"""What `configure` refuses in site.toml."""
+"""What `configure` refuses in site.toml and in its arguments."""
 
 import pytest
 
@@ -33,3 +33,26 @@ def test_invalid_setting_is_named_and_writes_no_file(tmp_path, key, value):
     assert result.returncode == 1 and key in result.stderr, result.stderr
     assert not (tmp_path / "keeper.toml").exists()
     assert configure_keeper(SITE).returncode == 0
+
+
+def configure_etcd(directory, url, *arguments):
+    run_program(BATON, "--dir", directory, "credentials", "--proxy-host=localhost", f"--etcd={url}")
+    (directory / "site.toml").touch()
+    arguments = ["configure", "etcd", f"--data-dir={directory / 'data'}", *arguments]
+    return run_program(BATON, "--dir", directory, *arguments, check=False)
+
+
+@pytest.mark.parametrize(
+    "arguments, expected_url",
+    [(["--host=M1.test"], "https://M1.test:6435"), (["--host=m1.test", "--base-port=7000"], "https://m1.test:7003")],
+)
+def test_etcd_member_that_the_urls_lack_is_refused(tmp_path, arguments, expected_url):
+    result = configure_etcd(tmp_path, "https://m1.test:6434", *arguments)
+    assert result.returncode == 1 and expected_url in result.stderr, result.stderr
+    assert not (tmp_path / "etcd.toml").exists()
+
+
+def test_etcd_url_may_end_with_a_slash(tmp_path):
+    result = configure_etcd(tmp_path, "https://m1.test:6434/", "--host=m1.test")
+    assert result.returncode == 0, result.stderr
+    assert "etcd-m1-test=https://m1.test:6435" in (tmp_path / "etcd.toml").read_text()

@@ -3,15 +3,21 @@
 import contextlib
 import http.server
 import json
+import os
+import socket
 import ssl
 import subprocess
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
+from faults.network import CLONE_NEWNET, call_libc
 from support.addresses import BASE_PORT, reserve_loopback_host
 from support.cluster import BATON, Cluster, run_program
 from support.control_plane import call_etcd, encode_base64
+from support.holding_relay import HoldingRelay
+from support.namespaces import needs_namespaces
 from support.processes import freeze_tree, kill_tree, resume_processes
 from support.rpc import run_protoc
 from support.waiting import wait_until
@@ -32,18 +38,20 @@ class Members:
     def format_urls(self):
         return ",".join(f"https://{host}:{MACHINE_BASE_PORT + 2}" for host in self.hosts)
 
-    def start_empty_member(self, host):
+    def start_empty_member(self, host, listen_host=None, environment=None):
         """Follows the manual, with a new data directory."""
         (self.site.directory / "cluster.toml").write_text(f'etcd = "{self.format_urls()}"\nsecret_file = "secret"\n')
         self.start_count += 1
         machine = Cluster(self.site.directory.with_name(f"machine-{self.start_count}"))
         machine.host = host
         run_program("cp", "-a", self.site.directory, machine.directory)
-        flags = ["--host", host, "--listen-host", host, "--base-port", MACHINE_BASE_PORT]
+        flags = ["--host", host, "--listen-host", listen_host or host, "--base-port", MACHINE_BASE_PORT]
         machine.run("configure", "etcd", *flags)
         command = [BATON, "serve", "etcd", "--config", "etcd.toml", "--data_dir=data/etcd-1"]
         with open(machine.directory / "log", "w") as log:
-            self.processes[host] = subprocess.Popen(command, cwd=machine.directory, stdout=log, stderr=log)
+            self.processes[host] = subprocess.Popen(
+                command, cwd=machine.directory, stdout=log, stderr=log, env=environment
+            )
         return machine
 
     def start_cluster(self):
@@ -95,6 +103,46 @@ def test_empty_member_replaces_the_lost_one(members, has_new_host):
     # The replacement now counts toward the quorum.
     members.kill_member(members.hosts[1])
     wait_for_reply(replacement, "kv/put", {**key, "value": encode_base64("south")})
+
+
+@pytest.mark.parametrize("new_owner_index", [0, 1], ids=["replacement", "survivor"])
+def test_lost_member_is_replaced_although_another_answers_at_its_address(members, new_owner_index):
+    key = {"key": encode_base64("depot")}
+    machines = list(map(members.start_empty_member, members.hosts))
+    members.start_cluster()
+    for machine in machines:
+        wait_for_reply(machine, "kv/put", {**key, "value": encode_base64("north")})
+    lost_host, members.hosts[0] = members.hosts[0], reserve_loopback_host()
+    members.kill_member(lost_host)
+    with contextlib.ExitStack() as stack:
+        for port in (MACHINE_BASE_PORT + 2, MACHINE_BASE_PORT + 3):
+            url = f"host={members.hosts[new_owner_index]} port={port}"
+            stack.enter_context(HoldingRelay(url, address=(lost_host, port)))
+        replacement = members.start_empty_member(members.hosts[0])
+        assert wait_for_reply(replacement, "kv/range", key)["kvs"][0]["value"] == encode_base64("north")
+
+
+@needs_namespaces
+def test_member_ignores_proxy_variables(tmp_path):
+    """Go exempts loopback addresses from a proxy, but not 0.0.0.0, on which a member listens by default."""
+
+    def run_in_namespace():
+        call_libc("unshare", CLONE_NEWNET)
+        run_program("ip", "link", "set", "lo", "up")
+        members = Members(tmp_path / "site")
+        del members.hosts[1:]
+        with socket.socket() as refusing_socket:
+            refusing_socket.bind(("127.0.0.1", 0))
+            proxy_url = f"http://127.0.0.1:{refusing_socket.getsockname()[1]}"
+            environment = {"PATH": os.environ["PATH"], "https_proxy": proxy_url, "HTTPS_PROXY": proxy_url}
+            machine = members.start_empty_member(members.hosts[0], "0.0.0.0", environment)
+            try:
+                wait_for_reply(machine, "kv/range", {"key": encode_base64("depot")})
+            finally:
+                members.kill_member(machine.host)
+
+    with ThreadPoolExecutor(1) as executor:
+        executor.submit(run_in_namespace).result()
 
 
 def test_empty_members_found_no_cluster_while_another_may_have_a_log(members):
