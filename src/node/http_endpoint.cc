@@ -35,8 +35,9 @@ bool has_loopback_host(const http::ServerRequest& request) {
 }
 
 Task<http::Response> check_health(const Service* service) {
-  if (const Status status = service->check_health(); !status.ok())
-    co_return make_text_response(503, std::string(status.message()));
+  Status status = service->check_health();
+  status.Update(service->check_accepts_clients());
+  if (!status.ok()) co_return make_text_response(503, std::string(status.message()));
   co_return service->is_recovering() ? make_text_response(503, "recovering") : make_text_response(200, "up");
 }
 

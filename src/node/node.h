@@ -76,6 +76,8 @@ class Service {
   [[nodiscard]] virtual bool is_recovering() const { return false; }
   /// While this returns an error, controllers treat the node as down.
   [[nodiscard]] virtual Status check_health() const { return OkStatus(); }
+  /// Returns an error while a healthy node refuses new clients. Only /health reports it.
+  [[nodiscard]] virtual Status check_accepts_clients() const { return OkStatus(); }
   /// Adds the metrics that are computed for each scrape, such as those with a label per tenant.
   virtual void collect_metrics(metrics::Snapshot& /*snapshot*/) const {}
   /// Adds what the node currently awaits, for `baton status` and the health of tenants.

@@ -68,6 +68,12 @@ class ProxyService final : public node::Service {
 
   [[nodiscard]] Status check_health() const override { return partition_monitor_->check_connectivity(); }
 
+  [[nodiscard]] Status check_accepts_clients() const override {
+    if (!is_stopping_ && !is_draining()) return OkStatus();
+    // On this SQLSTATE, libpq tries the next host of its URL.
+    return make_client_error(sqlstate::kCannotConnectNow, is_stopping_ ? kStoppingMessage : kDrainingMessage);
+  }
+
   /// Clients that have several hosts in their URL move to another proxy between transactions.
   Task<> stop() override {
     is_stopping_ = true;
@@ -152,11 +158,7 @@ class ProxyService final : public node::Service {
       co_return make_client_error(sqlstate::kInvalidAuthorization,
                                   "this proxy requires TLS: connect with sslmode=require");
     }
-    // On this SQLSTATE, libpq tries the next host of its URL.
-    if (is_stopping_ || is_draining()) {
-      co_return make_client_error(sqlstate::kCannotConnectNow,
-                                  is_stopping_ ? kStoppingMessage : kDrainingMessage);
-    }
+    CO_RETURN_IF_ERROR(check_accepts_clients());
     if (registry_.get_session_count() + held_count_ >= options_.max_connections) {
       co_return make_limit_error("max_connections", options_.max_connections);
     }
@@ -196,7 +198,7 @@ class ProxyService final : public node::Service {
                                   fmt::format("cannot start a WAL sender: {}", wal_sender.status()));
     }
     const auto should_close = [this, compute, tenant_name = login.identity.route.tenant_name] {
-      return is_stopping_ || is_draining() || partition_monitor_->should_refuse_clients(tenant_name) ||
+      return !check_accepts_clients().ok() || partition_monitor_->should_refuse_clients(tenant_name) ||
              primaries_->is_replaced(compute.timeline, compute.term);
     };
     spawn(node_->executor,

@@ -12,6 +12,8 @@ namespace baton::controller {
 namespace {
 
 constexpr const char* kProxy = "proxy";
+/// Written together with the start of each drain, which orders the drains of all controllers.
+constexpr const char* kLastDrainKey = "/baton/v1/last_drain";
 
 bool has_assignment(const proto::TenantRecord& tenant, const std::string& node_id) {
   bool is_assigned = consensus::is_listed(tenant.keepers(), node_id) ||
@@ -124,6 +126,34 @@ Task<Status> modify_node(Cluster* cluster, std::string node_id,
   });
 }
 
+/// Returns Aborted if another drain has started since the check of the remaining nodes.
+Task<Status> try_start_drain(Cluster* cluster, std::string node_id) {
+  const std::string key = catalog::get_node_key(node_id);
+  CO_ASSIGN_OR_RETURN(const auto last_drain, co_await cluster->call_etcd([](catalog::EtcdClient& etcd) {
+    return etcd.get(kLastDrainKey);
+  }));
+  CO_RETURN_IF_ERROR(co_await cluster->refresh_catalog());
+  CO_ASSIGN_OR_RETURN(auto current, co_await cluster->call_etcd([&](catalog::EtcdClient& etcd) {
+    return catalog::read_record<proto::NodeRecord>(etcd, key);
+  }));
+  if (!current.record) co_return make_error(StatusCode::kNotFound, "node {:?} is not registered", node_id);
+  if (current.record->is_draining()) co_return OkStatus();
+  CO_RETURN_IF_ERROR(check_remaining_nodes(*cluster, *current.record));
+  current.record->set_is_draining(true);
+  co_return co_await cluster->call_etcd([&](catalog::EtcdClient& etcd) {
+    return etcd.commit_writes({{key, encode_stored_message(*current.record), current.revision},
+                               {kLastDrainKey, "", last_drain ? last_drain->revision : 0}});
+  });
+}
+
+Task<Status> start_drain(Cluster* cluster, std::string node_id) {
+  Status status;
+  do {
+    status = co_await try_start_drain(cluster, node_id);
+  } while (absl::IsAborted(status));
+  co_return status;
+}
+
 }  // namespace
 
 Task<StatusOr<proto::DrainProgress>> drain_node(Cluster* cluster, proto::DrainNodeRequest request) {
@@ -141,9 +171,12 @@ Task<StatusOr<proto::DrainProgress>> drain_node(Cluster* cluster, proto::DrainNo
   }
   const bool should_drain = !request.cancel();
   if (record->is_draining() != should_drain) {
-    if (should_drain) CO_RETURN_IF_ERROR(check_remaining_nodes(*cluster, *record));
-    CO_RETURN_IF_ERROR(co_await modify_node(cluster, node_id,
-                                            [&](auto& current) { current->set_is_draining(should_drain); }));
+    if (should_drain) {
+      CO_RETURN_IF_ERROR(co_await start_drain(cluster, node_id));
+    } else {
+      CO_RETURN_IF_ERROR(
+          co_await modify_node(cluster, node_id, [](auto& current) { current->set_is_draining(false); }));
+    }
     spdlog::info("{} is {}", node_id, should_drain ? "draining" : "no longer draining");
   }
   if (!request.is_repetition() || (record->is_retired() && cluster->is_live(node_id))) {
