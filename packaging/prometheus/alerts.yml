@@ -3,7 +3,8 @@ groups:
   - name: baton-tenants
     rules:
       - alert: BatonTenantsUnavailable
-        expr: max(baton_controller_unavailable_tenants) > 0
+        # An isolated controller counts only if no other one answers.
+        expr: (max(baton_controller_unavailable_tenants unless on (instance) baton_controller_is_isolated == 1) or max(baton_controller_unavailable_tenants)) > 0
         for: 30s
         labels: {severity: critical}
         annotations: {summary: "{{ $value }} tenants are unavailable"}
@@ -145,6 +146,11 @@ groups:
         for: 2m
         labels: {severity: critical}
         annotations: {summary: "{{ $value }} nodes cannot reach etcd, or etcd has lost its data"}
+      - alert: BatonEtcdMemberDown
+        expr: max by (member) (baton_controller_is_etcd_member_up) == 0
+        for: 1m
+        labels: {severity: warning}
+        annotations: {summary: "The etcd member at {{ $labels.member }} is down or has no quorum"}
       - alert: BatonEtcdFull
         expr: increase(baton_controller_etcd_full_total[30m]) > 0
         labels: {severity: critical}

@@ -103,7 +103,21 @@ Task<Status> query_agent(rpc::Client* client, proto::NodeAddress agent, NodeRepo
     reports->start_errors.emplace(start.timeline(), start.error());
   for (const auto& tenant : loads->declined_tenants())
     reports->unmet_requirements[tenant.timeline()][agent.id()] = tenant.error();
+  for (const auto& tenant : loads->pageserver_errors())
+    reports->pageserver_errors[tenant.timeline()][agent.id()] = tenant.error();
   co_return OkStatus();
+}
+
+Task<> query_controller(rpc::Client* client, std::string address, NodeReports* reports, TimelineId timeline,
+                        TimePoint deadline) {
+  proto::ListTenantSizesRequest request;
+  request.set_timeline(timeline.value);
+  const auto list = co_await client->call<proto::TenantSizeList>(address, request, deadline - Clock::now());
+  if (!list.ok()) co_return;
+  for (const proto::SizeSample& size : list->sizes()) {
+    proto::SizeSample& latest_size = reports->sizes[size.timeline()];
+    if (size.time_us() > latest_size.time_us()) latest_size = size;
+  }
 }
 
 std::string format_wait(const std::string& node_id, const proto::WaitGroup& group) {
@@ -149,11 +163,17 @@ Task<Status> query_node(rpc::Client* client, proto::NodeRecord record, NodeRepor
   const TimePoint deadline = Clock::now() + kNodeTimeout;
   CO_ASSIGN_OR_RETURN(auto status, co_await client->call<proto::NodeStatus>(
                                        record.node().address(), proto::GetNodeStatusRequest(), kNodeTimeout));
+  if (status.id() != record.node().id()) {
+    co_return make_error(StatusCode::kUnavailable, "{} answers at the address of {}", status.id(),
+                         record.node().id());
+  }
   CO_RETURN_IF_ERROR(co_await query_waits(client, record.node(), reports, timeline, deadline));
   if (record.role() == "keeper") {
     CO_RETURN_IF_ERROR(co_await query_keeper(client, record.node(), reports, timeline, selection, deadline));
   } else if (record.role() == "agent") {
     CO_RETURN_IF_ERROR(co_await query_agent(client, record.node(), reports, timeline, deadline));
+  } else if (record.role() == "controller") {
+    co_await query_controller(client, record.node().address(), reports, timeline, deadline);
   } else if (record.role() == "proxy") {
     reports->has_serving_proxy |= !record.is_draining() && status.health_error().empty();
   }

@@ -45,6 +45,10 @@ struct NodeReports {
   std::map<uint64_t, std::string> start_errors;
   /// By timeline and agent: the tenant's requirements that the agent's machine does not meet.
   std::map<uint64_t, std::map<std::string, std::string>> unmet_requirements;
+  /// By timeline and agent: why the machine of a primary cannot use the page servers.
+  std::map<uint64_t, std::map<std::string, std::string>> pageserver_errors;
+  /// By timeline: the latest size that a controller has measured. Only tenants with a storage quota have one.
+  std::map<uint64_t, proto::SizeSample> sizes;
   /// By keeper: the error of one of its failing uploads.
   std::map<std::string, std::string> upload_errors;
   /// By node: why its disk counts as slow.

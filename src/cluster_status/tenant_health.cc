@@ -29,8 +29,14 @@ void check_nodes(const proto::TenantRecord& record, const NodeReports& reports, 
   const std::string state = tenant["state"];
   if (!reports.has_serving_proxy) problems.failures.emplace_back("no proxy accepts connections");
   if (std::ranges::any_of(record.shards(),
-                          [&](const auto& shard) { return are_all_down(shard.pageservers()); }))
+                          [&](const auto& shard) { return are_all_down(shard.pageservers()); })) {
     problems.failures.emplace_back("no page server of a shard is up");
+  } else if (const auto errors = reports.pageserver_errors.find(record.timeline());
+             errors != reports.pageserver_errors.end() && state == "running") {
+    if (const auto error = errors->second.find(tenant["primary"]["agent"]); error != errors->second.end())
+      problems.failures.push_back(
+          fmt::format("{} cannot use the page servers: {}", error->first, error->second));
+  }
   // A primary keeps serving while its agent is frozen.
   if (state != "running" && are_all_down(record.agents()))
     problems.failures.emplace_back("no agent can start a primary");
@@ -42,6 +48,11 @@ void check_nodes(const proto::TenantRecord& record, const NodeReports& reports, 
     problems.failures.push_back("the primary does not start: " + error->second);
   if (const auto unmet = reports.unmet_requirements.find(record.timeline());
       unmet != reports.unmet_requirements.end()) {
+    const auto is_unusable = [&](const std::string& agent_id) {
+      return unmet->second.contains(agent_id) || get_node_state(reports, agent_id) == "down";
+    };
+    if (state != "running" && problems.failures.empty() && std::ranges::all_of(record.agents(), is_unusable))
+      problems.failures.emplace_back("no agent that is up meets the tenant's requirements");
     for (const auto& [agent_id, error] : unmet->second)
       problems.warnings.push_back(fmt::format("{} cannot run the tenant: {}", agent_id, error));
   }
@@ -114,6 +125,15 @@ void check_uploads(uint64_t timeline, const NodeReports& reports, size_t keeper_
   if (has_upload_error) problems.warnings.emplace_back("uploads to object storage fail");
 }
 
+/// A refused statement leaves the size somewhat below the quota.
+void check_storage_quota(const proto::TenantRecord& record, const NodeReports& reports, Problems& problems) {
+  constexpr uint64_t kFullPercentage = 95;
+  const auto size = reports.sizes.find(record.timeline());
+  if (size != reports.sizes.end() && record.storage_quota_bytes() != 0 &&
+      size->second.size_bytes() >= record.storage_quota_bytes() / 100 * kFullPercentage)
+    problems.warnings.push_back(fmt::format("the storage quota is at least {}% full", kFullPercentage));
+}
+
 const proto::PrimaryLoad* find_primary_load(uint64_t timeline, const NodeReports& reports,
                                             const Json& tenant) {
   for (auto [entry, last] = reports.primary_loads.equal_range(timeline); entry != last; ++entry) {
@@ -156,6 +176,7 @@ void describe_health(const proto::TenantRecord& record, const NodeReports& repor
   check_nodes(record, reports, tenant, problems);
   check_zones(record, reports, tenant["keepers"].get<std::vector<std::string>>(), problems);
   check_uploads(record.timeline(), reports, tenant["keepers"].size(), problems);
+  check_storage_quota(record, reports, problems);
   describe_replica_lag(record.timeline(), reports, load, tenant, problems);
   if (problems.failures.empty() && has_load && load->is_throttled())
     problems.warnings.emplace_back("writes are throttled");

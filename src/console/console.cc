@@ -10,6 +10,7 @@ namespace baton::console {
 namespace {
 
 constexpr Duration kDocumentTimeout = 5s;
+constexpr Duration kEtcdProbeInterval = 5s;
 /// An overview lists every log of every keeper, so all open pages share one.
 constexpr Duration kOverviewLifetime = 1500ms;
 
@@ -18,18 +19,20 @@ class Console {
   Console(node::Node& node, const std::vector<std::string>& etcd_endpoints)
       : catalog_(node.catalog.get()),
         client_(node::start_event_loops("console", 1).front(), node.secret.get_cluster_credential()),
-        etcd_pool_(etcd_endpoints.size()),
+        etcd_pool_(2 * etcd_endpoints.size()),
         etcd_{cluster_status::make_etcd_records(etcd_endpoints),
               {.identity = node.secret.get_etcd_identity().value_or(TlsIdentity())},
               etcd_pool_.get_executor()},
         history_(node, client_) {
     spawn(client_.get_executor(), history_.observe_tenants());
+    for (const proto::NodeRecord& record : etcd_.records)
+      spawn(client_.get_executor(), observe_etcd_member(record.node()));
   }
 
   StatusOr<http::Response> get_overview() {
     const std::lock_guard lock(overview_mutex_);
     if (Clock::now() >= overview_expiry_time_) {
-      overview_ = render_document(make_overview(&client_, catalog_, &etcd_));
+      overview_ = render_document(make_overview(&client_, catalog_, &etcd_, &history_));
       overview_expiry_time_ = Clock::now() + kOverviewLifetime;
     }
     return overview_;
@@ -43,6 +46,18 @@ class Console {
   }
 
  private:
+  /// Prometheus does not scrape etcd.
+  Task<> observe_etcd_member(proto::NodeAddress member) {
+    for (;; co_await sleep_for(kEtcdProbeInterval)) {
+      cluster_status::NodeReports reports;
+      const Status status =
+          co_await cluster_status::query_etcd(etcd_.blocking_executor, member, etcd_.tls, &reports);
+      metrics::get_gauge("baton_controller_is_etcd_member_up", "1 if the member answers and has a quorum",
+                         {{"member", member.address()}})
+          .Set(status.ok() ? 1 : 0);
+    }
+  }
+
   StatusOr<http::Response> render_document(Task<Json> task) {
     ASSIGN_OR_RETURN(const Json document,
                      node::wait_for_task(client_.get_executor(), std::move(task), kDocumentTimeout));

@@ -42,7 +42,10 @@ class TenantDocument {
         requests.push_back(cluster_status::query_node(client_, *record, &reports_));
     }
     std::vector<proto::NodeRecord> event_sources;
-    for (const auto& record : catalog_->list_nodes("controller")) event_sources.push_back(*record);
+    for (const auto& record : catalog_->list_nodes("controller")) {
+      event_sources.push_back(*record);
+      requests.push_back(cluster_status::query_node(client_, *record, &reports_, timeline_));
+    }
     for (const auto& record : catalog_->list_nodes("keeper")) {
       reports_.add_registration(*record);
       if (consensus::is_listed(tenant_->keepers(), record->node().id()))
@@ -63,6 +66,7 @@ class TenantDocument {
     Json document = cluster_status::describe_tenant(*tenant_, reports_);
     const std::optional<Duration> outage_duration = history->find_outage_duration(timeline_);
     document.update({{"outage_seconds", outage_duration ? Json(to_seconds(*outage_duration)) : Json()},
+                     {"is_controller_isolated", history->is_isolated()},
                      {"time_ms", get_unix_time_us() / 1000},
                      {"positions", std::move(positions_)},
                      {"sample_series", describe_samples(samples_by_term_)},
@@ -158,7 +162,8 @@ class TenantDocument {
 
 }  // namespace
 
-Task<Json> make_overview(rpc::Client* client, const catalog::CatalogCache* catalog, const EtcdMembers* etcd) {
+Task<Json> make_overview(rpc::Client* client, const catalog::CatalogCache* catalog, const EtcdMembers* etcd,
+                         const TenantHistory* history) {
   const proto::CatalogSnapshot snapshot = catalog->get_snapshot();
   cluster_status::NodeReports reports;
   std::vector<Task<Status>> requests;
@@ -178,6 +183,7 @@ Task<Json> make_overview(rpc::Client* client, const catalog::CatalogCache* catal
       tenants.push_back(cluster_status::describe_tenant(record, reports));
   }
   co_return Json{{"is_catalog_current", catalog->is_current()},
+                 {"is_controller_isolated", history->is_isolated()},
                  {"nodes", std::move(nodes)},
                  {"tenants", std::move(tenants)}};
 }

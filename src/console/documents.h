@@ -18,7 +18,8 @@ struct EtcdMembers {
 };
 
 /// Returns every node and tenant.
-Task<Json> make_overview(rpc::Client* client, const catalog::CatalogCache* catalog, const EtcdMembers* etcd);
+Task<Json> make_overview(rpc::Client* client, const catalog::CatalogCache* catalog, const EtcdMembers* etcd,
+                         const TenantHistory* history);
 
 /// Returns a tenant's status, log positions, recent samples and events. It asks only that tenant's nodes.
 Task<Json> make_tenant_document(rpc::Client* client, const catalog::CatalogCache* catalog,

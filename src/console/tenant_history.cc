@@ -22,6 +22,8 @@ constexpr size_t kMaxSingleQueryCount = 50;
 constexpr const char* kOutageFile = "outages";
 /// After a longer time without observations, an outage counts as a new one.
 constexpr Duration kMaxInterruption = 5min;
+/// After a partition, connections return one by one.
+constexpr Duration kReconnectionTime = 3s;
 
 /// Every controller observes, and the first live one records. Unlike the leader, it exists without etcd.
 bool is_first_live_controller(const NodeReports& reports, const std::string& node_id) {
@@ -51,7 +53,11 @@ Task<> TenantHistory::observe_tenants() {
     metrics::get_gauge("baton_controller_unavailable_tenants",
                        "Tenants that are not suspended and whose requests fail")
         .Set(static_cast<double>(causes.size()));
-    update_outages(causes, is_first_live_controller(reports, node_.get_id()));
+    update_isolation(reports, causes);
+    metrics::get_gauge("baton_controller_is_isolated",
+                       "1 while it reaches neither etcd nor a majority of the nodes")
+        .Set(is_isolated() ? 1 : 0);
+    if (!is_isolated()) update_outages(causes, is_first_live_controller(reports, node_.get_id()));
     update_samples(reports);
   }
 }
@@ -112,6 +118,39 @@ TenantHistory::CausesByTimeline TenantHistory::find_unavailable_tenants(const No
     }
   }
   return causes;
+}
+
+void TenantHistory::update_isolation(const NodeReports& reports, const CausesByTimeline& causes) {
+  const TimePoint now = Clock::now();
+  if (2 * reports.node_statuses.size() > reports.zone_by_node.size()) {
+    minority_start_time_.reset();
+  } else if (!minority_start_time_) {
+    minority_start_time_ = now;
+  }
+  if (minority_start_time_ && !node_.catalog->is_current()) {
+    if (!isolation_) {
+      isolation_ = {.start_time = *minority_start_time_};
+      // An observation just before the partition may have lacked some answers already.
+      const TimePoint end_time =
+          std::exchange(interruption_time_, std::nullopt).value_or(isolation_->start_time);
+      for (const auto& [timeline, outage] : std::exchange(outages_, {})) {
+        if (outage.start_time + kReconnectionTime < end_time) record_outage(timeline, outage, end_time);
+        isolation_->timelines.insert(timeline);
+      }
+      save_outages();
+    }
+    isolation_->last_observation_time = now;
+    for (const auto& [timeline, cause] : causes) isolation_->timelines.insert(timeline);
+  } else if (isolation_ && now >= isolation_->last_observation_time + kReconnectionTime) {
+    const std::string description =
+        fmt::format("availability unknown for {:.0f} s: {} reached neither etcd nor a majority of the nodes",
+                    to_seconds(isolation_->last_observation_time - isolation_->start_time), node_.get_id());
+    asio::post(node_.executor, [&node = node_, timelines = std::move(isolation_->timelines), description] {
+      for (const TimelineId timeline : timelines)
+        node.events->record_event(timeline, "isolation", description);
+    });
+    isolation_.reset();
+  }
 }
 
 void TenantHistory::update_outages(const CausesByTimeline& causes, bool should_record_events) {

@@ -2,6 +2,7 @@
 
 #include <deque>
 #include <map>
+#include <set>
 
 #include "cluster_status/node_reports.h"
 #include "node/node.h"
@@ -23,6 +24,9 @@ class TenantHistory {
   [[nodiscard]] SamplesByTerm get_samples(TimelineId timeline) const;
   /// Returns how long the current outage has lasted, if there is one.
   [[nodiscard]] std::optional<Duration> find_outage_duration(TimelineId timeline) const;
+  /// Whether this controller reaches neither etcd nor a majority of the nodes. It then cannot tell their
+  /// failure from its own partition, and records no outage.
+  [[nodiscard]] bool is_isolated() const { return isolation_.has_value(); }
 
  private:
   struct Outage {
@@ -30,11 +34,18 @@ class TenantHistory {
     /// For each cause, the number of observations in which it was the most severe.
     std::map<std::string, int> cause_counts;
   };
+  struct Isolation {
+    TimePoint start_time;
+    TimePoint last_observation_time;
+    /// The tenants that seemed unavailable.
+    std::set<TimelineId> timelines;
+  };
   using CausesByTimeline = std::map<TimelineId, std::string>;
 
   Task<cluster_status::NodeReports> query_nodes(cluster_status::LogSelection selection);
   Task<> replace_log_states(const CausesByTimeline* causes, cluster_status::NodeReports* reports);
   [[nodiscard]] CausesByTimeline find_unavailable_tenants(const cluster_status::NodeReports& reports) const;
+  void update_isolation(const cluster_status::NodeReports& reports, const CausesByTimeline& causes);
   void update_outages(const CausesByTimeline& causes, bool should_record_events);
   void record_outage(TimelineId timeline, const Outage& outage, TimePoint end_time);
   void load_outages();
@@ -45,6 +56,9 @@ class TenantHistory {
   rpc::Client& client_;
   std::map<TimelineId, SamplesByTerm> samples_;
   std::map<TimelineId, Outage> outages_;
+  std::optional<Isolation> isolation_;
+  /// Set while at most half of the nodes answer.
+  std::optional<TimePoint> minority_start_time_;
   /// Until the first observation after a restart: the time of the last one before it.
   std::optional<TimePoint> interruption_time_;
 };

@@ -71,6 +71,11 @@ export function createFigure(label, value, valueClass = "") {
   return createElement("section", {}, createElement("h3", {}, label), createElement("b", { class: valueClass }, value));
 }
 
+export function createIsolationAlerts(view) {
+  const text = "This controller reaches neither etcd nor most nodes. Tenants that it shows as unavailable may be working.";
+  return view.is_controller_isolated ? [createAlert("bad", text)] : [];
+}
+
 export function createAlert(severity, ...children) {
   return createElement("p", { class: `alert ${severity}` }, children);
 }

@@ -1,4 +1,4 @@
-import { createAlert, createBadge, createElement, createFigure, setChildren } from "./elements.js";
+import { createAlert, createBadge, createElement, createFigure, createIsolationAlerts, setChildren } from "./elements.js";
 import { createTenantLink, showTenantList } from "./tenant_list.js";
 
 const ROLE_ORDER = ["proxy", "agent", "keeper", "pageserver", "controller", "etcd", "blob"];
@@ -59,7 +59,7 @@ export function showOverview(overview) {
     createFigure("Degraded tenants", degradedCount, degradedCount > 0 ? "warning" : ""),
     overview.is_catalog_current ? createFigure("Catalog", "current") : createFigure("Catalog", "cached", "bad"),
   ]);
-  setChildren("cluster-alerts", [...createTenantAlerts(tenants), ...createNodeAlerts(nodes)]);
+  setChildren("cluster-alerts", [...createIsolationAlerts(overview), ...createTenantAlerts(tenants), ...createNodeAlerts(nodes)]);
   const zones = [...new Set(nodes.map((node) => node.zone))].sort().sort((left, right) => !left - !right);
   setChildren("zones", zones.map((zone) => createZone(zone, nodes.filter((node) => node.zone === zone))));
   showTenantList(tenants);

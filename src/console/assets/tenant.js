@@ -1,5 +1,5 @@
 import {
-  createAlert, createBadge, createElement, createFigure, createRow, createSvgElement, formatBytes, formatNumber,
+  createAlert, createBadge, createElement, createFigure, createIsolationAlerts, createRow, createSvgElement, formatBytes, formatNumber,
   formatSeconds, getSeverity, setChildren,
 } from "./elements.js";
 import { createPlot } from "./plot.js";
@@ -106,8 +106,10 @@ export function showTenant(tenant) {
     createFigure("Replica lag", tenant.replica_lag_bytes === null ? null : formatBytes(tenant.replica_lag_bytes)),
   ]);
   const prefix = tenant.outage_seconds ? `unavailable for ${Math.round(tenant.outage_seconds)} s: ` : "";
-  setChildren("tenant-alerts",
-    tenant.problems.length ? [createAlert(getSeverity(tenant.health), prefix + tenant.problems.join("; "))] : []);
+  setChildren("tenant-alerts", [
+    ...createIsolationAlerts(tenant),
+    ...tenant.problems.length ? [createAlert(getSeverity(tenant.health), prefix + tenant.problems.join("; "))] : [],
+  ]);
   showPositions(tenant.positions);
   showPlots(tenant);
   showEvents(tenant.events);

@@ -62,6 +62,10 @@ Task<> wait_with_timeout(Task<> task, Duration timeout) {
 
 UsageCollector::UsageCollector(Cluster& cluster, const LeaderElection& election, Duration upload_interval)
     : cluster_(cluster), election_(election), upload_interval_(upload_interval) {
+  cluster.node.router->add_handler<proto::ListTenantSizesRequest>(
+      [this](const rpc::Responder& responder, proto::ListTenantSizesRequest&& request, std::string_view) {
+        responder.reply(list_quota_sizes(TimelineId(request.timeline())));
+      });
   spawn(cluster.node.executor, run_collections());
   if (cluster.node.object_store) spawn(cluster.node.executor, run_uploads());
 }
@@ -75,6 +79,28 @@ Task<> UsageCollector::refresh_usage() {
     if (is_retained_size_due(*tenant)) measurements.push_back(measure_retained_size(tenant));
   }
   co_await await_all(std::move(measurements));
+}
+
+Task<> UsageCollector::refresh_tenant(catalog::TenantPtr tenant) {
+  return wait_with_timeout(load_and_measure(std::move(tenant)), kRequestTimeout);
+}
+
+Task<> UsageCollector::load_and_measure(catalog::TenantPtr tenant) {
+  if (is_current_size_due(*tenant)) (co_await measure_current_size(tenant)).IgnoreError();
+  if (!cluster_.node.object_store || std::exchange(is_console_reading_store_, true)) co_return;
+  if (!has_loaded_stored_hours_) (co_await load_stored_hours()).IgnoreError();
+  if (is_retained_size_due(*tenant)) (co_await measure_retained_size(tenant)).IgnoreError();
+  is_console_reading_store_ = false;
+}
+
+proto::TenantSizeList UsageCollector::list_quota_sizes(TimelineId timeline) const {
+  proto::TenantSizeList list;
+  for (const catalog::TenantPtr& tenant : cluster_.node.catalog->list_tenants()) {
+    if (tenant->storage_quota_bytes() != 0 &&
+        (timeline == TimelineId() || timeline.value == tenant->timeline()))
+      *list.add_sizes() = get_current_usage(*tenant).current();
+  }
+  return list;
 }
 
 Task<> UsageCollector::flush_usage() {
@@ -96,7 +122,7 @@ const proto::TenantUsage& UsageCollector::get_current_usage(const TenantRecord& 
 }
 
 void UsageCollector::collect_metrics(metrics::Snapshot& snapshot) const {
-  if (!election_.is_leader()) return;
+  if (!should_watch_quotas()) return;
   for (const catalog::TenantPtr& tenant : cluster_.node.catalog->list_tenants()) {
     const auto add_gauge = [&](const char* name, const char* help, double value) {
       if (value > 0)
@@ -117,7 +143,7 @@ Task<> UsageCollector::run_collections() {
   while (true) {
     co_await sleep_for(upload_interval_ / kCollectionsPerUpload);
     co_await collect_counters();
-    if (!election_.is_leader()) continue;
+    if (!should_watch_quotas()) continue;
     for (const catalog::TenantPtr& tenant : cluster_.node.catalog->list_tenants()) {
       if (tenant->storage_quota_bytes() == 0) continue;
       if (is_current_size_due(*tenant)) (co_await measure_current_size(tenant)).IgnoreError();
@@ -186,6 +212,7 @@ Task<Status> UsageCollector::load_stored_hours() {
                                               [&] { return read_hour(*cluster_.node.object_store, hour); }));
     cache_.merge_hour(hour, stored);
   }
+  has_loaded_stored_hours_ = true;
   carry_sizes_over();
   co_return OkStatus();
 }

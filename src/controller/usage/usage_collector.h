@@ -6,6 +6,7 @@
 #include "controller/cluster.h"
 #include "controller/leader_election.h"
 #include "controller/usage/usage_cache.h"
+#include "protocol/tenant_health.pb.h"
 
 namespace baton::controller {
 
@@ -17,6 +18,8 @@ class UsageCollector {
 
   /// Copies the agents' counters now, and measures a few of the sizes that are due.
   Task<> refresh_usage();
+  /// Completes one tenant's figures for the console, within 2 s.
+  Task<> refresh_tenant(catalog::TenantPtr tenant);
   /// Stores everything that is in memory. It gives up within 2 s, so that it cannot prevent an exit.
   Task<> flush_usage();
   /// Object storage may have more about these hours.
@@ -25,6 +28,12 @@ class UsageCollector {
   void collect_metrics(metrics::Snapshot& snapshot) const;
 
  private:
+  /// Without etcd there is no leader.
+  [[nodiscard]] bool should_watch_quotas() const {
+    return election_.is_leader() || !cluster_.node.catalog->is_current();
+  }
+  [[nodiscard]] proto::TenantSizeList list_quota_sizes(TimelineId timeline) const;
+  Task<> load_and_measure(catalog::TenantPtr tenant);
   Task<> run_collections();
   Task<> run_uploads();
   Task<> upload_all_hours();
@@ -46,6 +55,9 @@ class UsageCollector {
   const LeaderElection& election_;
   const Duration upload_interval_;
   UsageCache cache_;
+  bool has_loaded_stored_hours_ = false;
+  /// In an outage of object storage, all open pages together block one thread.
+  bool is_console_reading_store_ = false;
   /// By agent: the after_time_us of the next request.
   std::map<std::string, int64_t> cursors_;
   /// By tenant id: when this controller last found new WAL.

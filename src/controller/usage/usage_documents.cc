@@ -21,6 +21,7 @@ double round_decimal(double value, int digit_count) {
 }
 
 Task<Json> make_console_document(Cluster* cluster, catalog::TenantPtr tenant) {
+  co_await cluster->usage->refresh_tenant(tenant);
   UsageTotal total;
   total.add_tenant(cluster->usage->get_current_usage(*tenant));
   Json document = total.describe_usage();

@@ -52,6 +52,13 @@ CASES = {
         {'baton_controller_is_backup_job_known{instance="b"}': "0x60"},
     ),
     "TenantsUnavailable": make_node_case("controller_unavailable_tenants", 2, 0, "2 tenants are unavailable"),
+    "EtcdMemberDown": make_case(
+        'baton_controller_is_etcd_member_up{instance="a",member="m1"}',
+        0,
+        1,
+        "The etcd member at m1 is down or has no quorum",
+        {'baton_controller_is_etcd_member_up{instance="b",member="m1"}': "0x60"},
+    ),
     "NoProxyAnswers": make_case(
         'baton_node_info{role="proxy"}', "1x10 stale", 1, "No proxy answers, so no client can connect"
     ),
@@ -165,6 +172,14 @@ def test_alert_fires_only_on_its_failure(name, tmp_path):
     assert "SUCCESS" in run_rule_test(tmp_path, f"Baton{name}", healthy_series, 0)
 
 
+def test_isolated_controller_reports_unavailable_tenants_only_if_no_other_answers(tmp_path):
+    shutil.copy(ALERTS_PATH, tmp_path)
+    series = {f'baton_controller_{name}{{instance="a"}}': "1x60" for name in ("unavailable_tenants", "is_isolated")}
+    assert "1 tenants are unavailable" in run_rule_test(tmp_path, "BatonTenantsUnavailable", series, 1)
+    series |= {name.replace('"a"', '"b"'): "0x60" for name in series}
+    assert "SUCCESS" in run_rule_test(tmp_path, "BatonTenantsUnavailable", series, 0)
+
+
 def test_every_alert_has_a_case_and_a_procedure():
     names = re.findall(r"alert: Baton(\w+)", ALERTS_PATH.read_text())
     assert sorted(names) == sorted(CASES)
@@ -232,4 +247,4 @@ def test_prometheus_scrapes_every_node_and_alerts_on_real_failures(cluster, tmp_
             cluster.kill_node(node_id)
         wait_for_alerts("TenantHasNoQuorum", "TenantsDegraded")
         cluster.kill_node("etcd-1")
-        wait_for_alerts("CatalogUnavailable", "NoControllerLeads")
+        wait_for_alerts("CatalogUnavailable", "NoControllerLeads", "EtcdMemberDown")
