@@ -14,3 +14,4 @@ dropped.
 
 **Test.** `tests/integration/operations/test_configure.py`, and `test_etcd_listens_on_a_host_name` in
 `tests/integration/operations/test_host_names.py`.
+Seen to fail without the fix.

@@ -12,3 +12,4 @@ for the other roles.
 **Cost.** Three further reads of etcd per drain.
 
 **Test.** `test_concurrent_drains_leave_one_proxy` in `tests/integration/proxy/test_proxy_drains.py`.
+Seen to fail without the fix.

@@ -15,3 +15,4 @@ again every second, because its catalog may be behind. `status` compares the id.
 
 **Test.** `test_no_connection_stays_with_the_node_that_an_outdated_name_has_reached` and
 `test_status_shows_a_lost_node_down_although_another_has_its_address` in `tests/integration/operations/test_host_names.py`.
+Seen to fail without the fix.

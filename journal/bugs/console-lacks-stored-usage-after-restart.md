@@ -11,3 +11,4 @@
 **Cost.** An open page measures a tenant that writes every 5 s.
 
 **Test.** `test_console_shows_the_stored_usage_after_a_restart` in `tests/integration/operations/test_tenant_health.py`.
+Seen to fail without the fix.

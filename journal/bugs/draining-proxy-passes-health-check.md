@@ -11,3 +11,4 @@
 **Cost.** None.
 
 **Test.** `test_draining_proxy_fails_its_health_check` in `tests/integration/proxy/test_proxy_drains.py`.
+Seen to fail without the fix.

@@ -11,3 +11,4 @@
 **Cost.** One further request during a replacement.
 
 **Test.** `test_lost_member_is_replaced_although_another_answers_at_its_address` in `tests/integration/operations/test_etcd_members.py`.
+Seen to fail without the fix.

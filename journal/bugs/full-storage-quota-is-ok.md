@@ -13,3 +13,4 @@ and the console measures the tenant that it shows.
 **Cost.** One further request to each controller per `status`; time not measured.
 
 **Test.** `test_full_storage_quota_is_reported_without_etcd` in `tests/integration/operations/test_tenant_health.py`.
+Seen to fail without the fix.

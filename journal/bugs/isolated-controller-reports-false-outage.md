@@ -14,3 +14,4 @@ console says so. The rule uses its count only if Prometheus reaches no other con
 
 **Test.** `test_isolated_controller_records_no_outage` in `tests/integration/operations/test_tenant_health.py`, and
 `test_isolated_controller_reports_unavailable_tenants_only_if_no_other_answers` in `tests/integration/operations/test_alerts.py`.
+The first failed without the fix, which has the metric that it awaits.

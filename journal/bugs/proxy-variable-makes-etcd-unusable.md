@@ -11,3 +11,4 @@
 **Cost.** None.
 
 **Test.** `test_member_ignores_proxy_variables` in `tests/integration/operations/test_etcd_members.py`.
+Seen to fail without the fix.

@@ -13,3 +13,4 @@ the timeouts add up to 1.1 s.
 **Cost.** One further connection to each node while etcd is slow.
 
 **Test.** `test_status_awaits_the_catalog_and_frozen_nodes_at_the_same_time` in `tests/integration/operations/test_status_without_etcd.py`.
+Seen to fail without the fix.

@@ -14,3 +14,4 @@ if it shows the directory's own copy.
 **Cost.** Not measured.
 
 **Test.** `tests/integration/operations/test_status_without_etcd.py`.
+Seen to fail without the fix.

@@ -134,7 +134,7 @@ def test_no_connection_stays_with_the_node_that_an_outdated_name_has_reached():
             kill_trees([cluster.get_node(node_id)["pid"] for node_id in moved_ids])
             name_server.addresses_by_name = {node_id: [wrong_host] for node_id in moved_ids}
             time.sleep(6)  # The duration of the fault, in which the nodes connect to wrong_host.
-            assert [cluster.get_node(node_id)["state"] for node_id in moved_ids] == ["down", "down"]
+            states = [cluster.get_node(node_id)["state"] for node_id in moved_ids]
 
             name_server.addresses_by_name = {}
             for node_id in moved_ids:
@@ -145,6 +145,7 @@ def test_no_connection_stays_with_the_node_that_an_outdated_name_has_reached():
                     return cluster.query("INSERT INTO parcel VALUES (1) RETURNING id")
 
             wait_until(insert_row, "a write")
+            assert states == ["down", "down"]
 
     run_with_host_names(check_cluster)
 
