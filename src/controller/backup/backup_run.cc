@@ -350,6 +350,10 @@ Task<StatusOr<bool>> BackupRun::attempt_copy(TenantRecord record, proto::Timelin
   uint64_t min_uploaded_lsn = UINT64_MAX;
   uint64_t max_uploaded_lsn = 0;
   for (const StatusOr<proto::ShardCopy>& shard : co_await await_all(std::move(calls))) {
+    // The page servers of an idle tenant have not noticed an older copy of the bucket. The next attempt uses
+    // their repair.
+    if (!record.has_history_end() && (absl::IsNotFound(shard.status()) || absl::IsDataLoss(shard.status())))
+      (co_await prepare_manifests_for_copy(&cluster_, record)).IgnoreError();
     CO_RETURN_IF_ERROR(shard.status());
     copied_bytes_ += shard->copied_bytes();
     copy.add_manifest_keys(shard->manifest_key());
