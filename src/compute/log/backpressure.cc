@@ -37,9 +37,11 @@ constexpr Duration kBurstDuration = 5ms;
 /// Every bulk write is throttled briefly, until the ingest rate is known. That is not reported.
 constexpr Duration kReportDelay = 1s;
 /// A page server can become slow at any moment, and a swap then waits for all WAL that it has not ingested.
-/// At 5 MiB/s these windows take 5 s and 8 s.
-constexpr uint64_t kBulkIngestWindowBytes = 24 * kMiB;
-constexpr uint64_t kSmallIngestWindowBytes = 40 * kMiB;
+/// At 1 MiB/s the first two windows take 6 s and 8 s. Without a bulk writer the feedback is slower, so the
+/// window of small writers grows to what the server has ingested during the feedback delay.
+constexpr uint64_t kBulkIngestWindowBytes = 6 * kMiB;
+constexpr uint64_t kMinSmallIngestWindowBytes = 8 * kMiB;
+constexpr uint64_t kMaxSmallIngestWindowBytes = 40 * kMiB;
 /// Per wait beyond the window, so that lost feedback cannot stall a writer for good.
 constexpr Duration kIngestWindowTimeout = 1s;
 constexpr Duration kIngestWindowPollInterval = 2ms;
@@ -228,8 +230,10 @@ void update_backpressure(Lsn commit_lsn, const proto::LogPressure& pressure, Tim
                                         .replay_bytes_per_second = slowest_estimator.get_bytes_per_second()};
   const WriteRateLimits limits = compute_write_rate_limits(write_pressure);
   state->bulk.window_end_lsn = ingested_lsn.value + kBulkIngestWindowBytes;
+  const uint64_t small_window_bytes =
+      std::clamp(estimator.get_recent_bytes(), kMinSmallIngestWindowBytes, kMaxSmallIngestWindowBytes);
   state->small.window_end_lsn =
-      write_pressure.has_live_page_server ? ingested_lsn.value + kSmallIngestWindowBytes : UINT64_MAX;
+      write_pressure.has_live_page_server ? ingested_lsn.value + small_window_bytes : UINT64_MAX;
   state->has_active_neighbor = pressure.has_active_neighbor();
   state->background_rate_bytes = pressure.background_rate_bytes();
   state->bulk.set_rate_limit(

@@ -26,8 +26,15 @@ uint64_t IngestRateEstimator::measure_rate(Duration window) const {
                                to_seconds(std::max(last.time - first.time, kShortWindow)));
 }
 
+uint64_t IngestRateEstimator::get_recent_bytes() const {
+  if (recent_samples_.empty()) return 0;
+  const Lsn last_lsn = recent_samples_.back().lsn;
+  return last_lsn - std::min(recent_samples_.front().lsn, last_lsn);
+}
+
 void IngestRateEstimator::record_positions(Lsn commit_lsn, Lsn ingested_lsn, TimePoint now) {
   add_sample(commit_samples_, {now, commit_lsn}, kMaxFeedbackDelay);
+  add_sample(recent_samples_, {now, ingested_lsn}, kMaxFeedbackDelay);
   const bool is_behind = ingested_lsn < commit_samples_.front().lsn;
   if (!is_behind && commit_samples_.front().lsn + kMiB > commit_lsn) {
     // Time without work says nothing about the server.

@@ -17,6 +17,9 @@ class IngestRateEstimator {
  public:
   void record_positions(Lsn commit_lsn, Lsn ingested_lsn, TimePoint now);
   [[nodiscard]] uint64_t get_bytes_per_second() const { return bytes_per_second_; }
+  /// Returns the WAL ingested during the latest feedback delay of 0.4 s. Unlike the rate, it falls in a
+  /// stall.
+  [[nodiscard]] uint64_t get_recent_bytes() const;
 
  private:
   static constexpr uint64_t kAssumedBytesPerSecond = 8 * kMiB;
@@ -31,6 +34,8 @@ class IngestRateEstimator {
   [[nodiscard]] uint64_t measure_rate(Duration window) const;
 
   std::deque<Sample> commit_samples_;
+  /// The ingested positions of the same calls.
+  std::deque<Sample> recent_samples_;
   /// One per change of the ingested position.
   std::deque<Sample> ingest_samples_;
   uint64_t bytes_per_second_ = kAssumedBytesPerSecond;

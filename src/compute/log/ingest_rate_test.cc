@@ -54,6 +54,19 @@ TEST(IngestRateTest, BoundsTheLagInSecondsAndKeepsThePageServerBusy) {
   }
 }
 
+TEST(IngestRateTest, RecentBytesFallDuringAStall) {
+  IngestRateEstimator estimator;
+  const auto record_steps = [&](int first_step, int last_step) {
+    for (int step = first_step; step <= last_step; ++step)
+      estimator.record_positions(Lsn(step * kMiB), Lsn(std::min(step, 20) * kMiB), TimePoint() + step * 50ms);
+    return estimator.get_recent_bytes();
+  };
+
+  EXPECT_EQ(record_steps(0, 20), 8 * kMiB);
+  EXPECT_EQ(record_steps(21, 24), 4 * kMiB);
+  EXPECT_EQ(record_steps(25, 28), 0U);
+}
+
 TEST(IngestRateTest, FastPageServerCostsALoadLessThanHalfASecond) {
   EXPECT_GT(simulate_load(kGiB).written_bytes, 19.5 * 300 * kMiB);
 }

@@ -17,8 +17,8 @@ from support.storage import freeze_pageservers, get_value, slow_down_pageservers
 from support.waiting import wait_until
 
 RECOVERY_LIMIT_SECONDS = 10
-# What a page server at 5 MiB/s ingests within that limit.
-MAX_BACKLOG_MIB = 50
+# What a page server at 1 MiB/s ingests within that limit, less 2 s for the start.
+MAX_BACKLOG_MIB = 8
 # kMaxReplayBytes of compute/log/write_rate.cc.
 MAX_REPLAY_MIB = 64
 LOAD = "INSERT INTO item SELECT id, 'parcel' FROM (SELECT generate_series(1, %s) AS id)"
