@@ -17,6 +17,7 @@
 #include "catalog/tenant_size.h"
 #include "node/disk_monitor.h"
 #include "node/role_reads.h"
+#include "node/tenant_exchange.h"
 #include "protocol/disaster_recovery.pb.h"
 #include "protocol/fleet.pb.h"
 #include "protocol/planned_swap.pb.h"
@@ -405,6 +406,7 @@ Task<StatusOr<proto::Empty>> AgentService::check_options_applied(proto::CheckOpt
   }
   if (const SupervisorPtr supervisor = find_supervisor(request.timeline()))
     CO_RETURN_IF_ERROR(supervisor->check_options_applied(request));
+  CO_RETURN_IF_ERROR(co_await node::save_catalog(&context_->node));
   co_return proto::Empty();
 }
 

@@ -8,6 +8,7 @@
 #include <condition_variable>
 #include <map>
 #include <mutex>
+#include <set>
 #include <shared_mutex>
 #include <thread>
 
@@ -45,6 +46,8 @@ struct CatalogCache::Implementation {
   std::mutex update_mutex;
   std::vector<TenantListener> tenant_listeners;
   std::vector<std::function<void(NodePtr)>> node_listeners;
+  /// The tenants whose record may be ahead of the watch.
+  std::set<std::string> adopted_names;
   /// Whether the records came from etcd since the last failure, so that revisions are comparable.
   std::atomic<bool> is_synchronized = false;
   std::atomic<uint64_t> session = 0;
@@ -71,7 +74,11 @@ struct CatalogCache::Implementation {
 
   std::mutex background_mutex;
   std::condition_variable background_event;
-  bool has_unsaved_changes = false;
+  /// The file has the first `saved_count` updates, unless `save_status` is an error.
+  uint64_t update_count = 0;
+  uint64_t saved_count = 0;
+  uint64_t requested_count = 0;
+  Status save_status;
   std::atomic<bool> is_stopping = false;
   std::thread watch_thread;
   std::thread verification_thread;
@@ -109,11 +116,17 @@ struct CatalogCache::Implementation {
     for (const auto& listener : node_listeners) listener(current);
   }
 
+  [[nodiscard]] bool has_later_options(const proto::TenantRecord& other) const {
+    const TenantPtr known = find_record(tenants_by_timeline, TimelineId(other.timeline()));
+    return known && known->options_version() > other.options_version();
+  }
+
   void store_records(const proto::CatalogSnapshot& records) {
     if (records.catalog_id() != 0) catalog_id = records.catalog_id();
     for (const auto& node : records.nodes())
       set_node(node.node().id(), std::make_shared<proto::NodeRecord>(node));
     for (const auto& tenant : records.tenants()) {
+      if (adopted_names.contains(tenant.name()) && has_later_options(tenant)) continue;
       set_tenant(tenant.name(), std::make_shared<proto::TenantRecord>(tenant));
     }
     if (records.tenant_revision() != 0) tenant_revision = records.tenant_revision();
@@ -129,7 +142,7 @@ struct CatalogCache::Implementation {
     revision = new_revision;
     is_loaded = catalog_id != 0;
     const std::lock_guard lock(background_mutex);
-    has_unsaved_changes = true;
+    ++update_count;
     background_event.notify_all();
   }
 
@@ -175,6 +188,7 @@ struct CatalogCache::Implementation {
           "etcd has tenant records but no identity: etcd lost its data, probably to an older copy; run "
           "`baton catalog restore`");
     }
+    adopted_names.clear();
     replace_records(snapshot);
     verified_revision = snapshot.revision();
     if (!is_synchronized) ++session;
@@ -321,15 +335,19 @@ struct CatalogCache::Implementation {
 
   void save_changes() {
     while (true) {
-      {
-        std::unique_lock lock(background_mutex);
-        background_event.wait(lock, [this] { return has_unsaved_changes || is_stopping; });
-        if (!std::exchange(has_unsaved_changes, false)) return;
-      }
+      std::unique_lock lock(background_mutex);
+      background_event.wait(lock, [this] { return update_count > saved_count || is_stopping; });
+      const uint64_t included_count = update_count;
+      if (included_count == saved_count) return;
+      lock.unlock();
       const TimePoint start_time = Clock::now();
       const Status status = write_message_file(cache_file, get_snapshot());
       if (!status.ok()) spdlog::warn("cannot save the catalog: {}", status);
-      wait_for_delay(std::min<Duration>(kSaveDelayFactor * (Clock::now() - start_time), 2s));
+      lock.lock();
+      saved_count = included_count;
+      save_status = status;
+      background_event.wait_for(lock, std::min<Duration>(kSaveDelayFactor * (Clock::now() - start_time), 2s),
+                                [this] { return requested_count > saved_count || is_stopping; });
     }
   }
 
@@ -359,7 +377,7 @@ CatalogCache::CatalogCache(std::shared_ptr<EtcdClient> etcd, std::filesystem::pa
   proto::CatalogSnapshot snapshot;
   if (const Status status = read_message_file(cache.cache_file, snapshot); status.ok()) {
     cache.replace_records(snapshot);
-    cache.has_unsaved_changes = false;
+    cache.saved_count = cache.update_count;
   } else if (!absl::IsNotFound(status)) {
     spdlog::warn("ignoring the cached catalog: {}", status);
   }
@@ -445,7 +463,24 @@ void CatalogCache::adopt_tenant(const proto::TenantRecord& tenant) {
   const TenantPtr known = find_record(cache.tenants_by_timeline, TimelineId(tenant.timeline()));
   if (!known || known->options_version() >= tenant.options_version()) return;
   cache.set_tenant(tenant.name(), std::make_shared<proto::TenantRecord>(tenant));
+  cache.adopted_names.insert(tenant.name());
   cache.finish_update(cache.revision);
+}
+
+uint64_t CatalogCache::request_save() {
+  Implementation& cache = *implementation_;
+  // A reader can see a record before its update is counted.
+  const std::scoped_lock lock(cache.update_mutex, cache.background_mutex);
+  if (!cache.save_status.ok() && cache.saved_count == cache.update_count) ++cache.update_count;
+  cache.requested_count = cache.update_count;
+  cache.background_event.notify_all();
+  return cache.update_count;
+}
+
+std::optional<Status> CatalogCache::get_save_result(uint64_t update_count) const {
+  const std::lock_guard lock(implementation_->background_mutex);
+  if (implementation_->saved_count < update_count) return std::nullopt;
+  return implementation_->save_status;
 }
 
 bool CatalogCache::is_superseded_by(const proto::CatalogSnapshot& other) const {
@@ -460,6 +495,12 @@ void CatalogCache::adopt_snapshot(const proto::CatalogSnapshot& snapshot) {
   if ((cache.is_loaded && !is_superseded_by(snapshot)) || snapshot.catalog_id() == 0) return;
   // If etcd has lost its data, its revisions are not comparable with this copy's.
   cache.is_synchronized = false;
+  cache.adopted_names.clear();
+  // A copy that is later than this one can still precede a record that this node has adopted and confirmed.
+  for (const proto::TenantRecord& tenant : snapshot.tenants()) {
+    if (snapshot.restore_count() == cache.restore_count && cache.has_later_options(tenant))
+      cache.adopted_names.insert(tenant.name());
+  }
   cache.replace_records(snapshot);
 }
 

@@ -3,6 +3,7 @@
 #include <filesystem>
 #include <functional>
 #include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -63,8 +64,14 @@ class CatalogCache {
   /// Adopts another node's copy if this one is not loaded or is superseded by it.
   void adopt_snapshot(const proto::CatalogSnapshot& snapshot);
   /// Adopts a record that a controller has stored in etcd, if the copy has its timeline with a lower
-  /// options_version. etcd's next change of that record, or a reconnection, replaces it.
+  /// options_version. Only a full read of etcd replaces it by a lower one.
   void adopt_tenant(const proto::TenantRecord& tenant);
+
+  /// Starts to save the copy without the usual delay, unless the file has it. Returns the argument of
+  /// get_save_result.
+  uint64_t request_save();
+  /// Returns nullopt until a save with the first `update_count` updates has ended.
+  [[nodiscard]] std::optional<Status> get_save_result(uint64_t update_count) const;
 
  private:
   struct Implementation;

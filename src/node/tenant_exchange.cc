@@ -5,6 +5,9 @@
 namespace baton::node {
 namespace {
 
+constexpr Duration kSaveTimeout = 10s;
+constexpr Duration kSavePollInterval = 2ms;
+
 struct Exchange {
   AsyncCondition changed;
   proto::TenantRecord newest_record;
@@ -26,18 +29,37 @@ Task<> call_keeper(rpc::Client* client, std::string address, proto::ExchangeTena
   exchange->changed.notify_all();
 }
 
+Task<StatusOr<proto::TenantRecord>> answer_exchange(Node* node, proto::ExchangeTenantRequest request) {
+  if (request.requires_adoption()) {
+    node->catalog->adopt_tenant(request.tenant());
+    CO_RETURN_IF_ERROR(co_await save_catalog(node));
+  }
+  const catalog::TenantPtr known = node->catalog->find_tenant(TimelineId(request.tenant().timeline()));
+  if (request.requires_adoption() &&
+      (!known || known->options_version() < request.tenant().options_version()))
+    co_return absl::UnavailableError("the keeper's catalog lacks the tenant");
+  const bool is_newer = known && known->options_version() > request.tenant().options_version();
+  co_return is_newer ? *known : proto::TenantRecord();
+}
+
 }  // namespace
 
+Task<Status> save_catalog(Node* node) {
+  const uint64_t update_count = node->catalog->request_save();
+  for (const TimePoint deadline = Clock::now() + kSaveTimeout; Clock::now() < deadline;
+       co_await sleep_for(kSavePollInterval)) {
+    const std::optional<Status> status = node->catalog->get_save_result(update_count);
+    if (!status) continue;
+    if (status->ok()) co_return OkStatus();
+    co_return make_error(StatusCode::kUnavailable, "{} cannot save the catalog: {}", node->get_id(), *status);
+  }
+  co_return make_error(StatusCode::kUnavailable, "{} has not saved the catalog within {} s", node->get_id(),
+                       kSaveTimeout / 1s);
+}
+
 void add_tenant_exchange_handler(Node& node) {
-  node.router->add_handler<proto::ExchangeTenantRequest>(
-      [&node](const rpc::Responder& responder, proto::ExchangeTenantRequest&& request, std::string_view) {
-        if (request.requires_adoption()) node.catalog->adopt_tenant(request.tenant());
-        const catalog::TenantPtr known = node.catalog->find_tenant(TimelineId(request.tenant().timeline()));
-        if (!known && request.requires_adoption())
-          return responder.fail(absl::UnavailableError("the keeper's catalog lacks the tenant"));
-        const bool is_newer = known && known->options_version() > request.tenant().options_version();
-        responder.reply(is_newer ? *known : proto::TenantRecord());
-      });
+  node.router->add_async_handler<proto::ExchangeTenantRequest>(
+      [&node](proto::ExchangeTenantRequest request) { return answer_exchange(&node, std::move(request)); });
 }
 
 Task<StatusOr<proto::TenantRecord>> exchange_tenant(Node* node, proto::TenantRecord tenant,

@@ -1,12 +1,16 @@
 """`tenant set` succeeds only if the present primary, or the next one, has the change."""
 
+import contextlib
 import subprocess
 
 import psycopg
 import pytest
 
 from support.cluster import BATON
+from support.disks import preload_slow_disk_library
 from support.items import run_sql
+from support.processes import kill_trees
+from support.restored_machines import start_nodes
 from support.rpc import call_node
 from support.waiting import wait_until
 
@@ -49,3 +53,36 @@ def test_change_reaches_the_primary_of_a_former_candidate(new_cluster):
             cluster.run("tenant", "set", "main", f"max_connections={value}")
             assert cluster.query("SHOW max_connections") == [(value,)]
         blocker.close()
+
+
+@pytest.mark.parametrize("is_candidate_down", [False, True])
+def test_change_survives_a_crash_of_the_nodes_that_confirmed_it(new_cluster, monkeypatch, tmp_path, is_candidate_down):
+    cluster = new_cluster
+    preload_slow_disk_library(monkeypatch, tmp_path)
+    cluster.start()
+    url, primary = cluster.get_url(), cluster.wait_for_primary()["primary"]
+    [idle_id] = {"agent-1", "agent-2"} - {primary["agent"]}
+    started_ids = ["keeper-1", "keeper-2", "keeper-3", idle_id]
+    # An earlier change leaves the tenant in every node's file.
+    cluster.run("tenant", "set", "main", "work_mem=6MB")
+    cache_paths = [cluster.directory / "data" / node_id / "catalog.cache" for node_id in started_ids]
+    wait_until(lambda: all(path.exists() and b"6MB" in path.read_bytes() for path in cache_paths), "the saved catalogs")
+    crashed_ids = {*started_ids, "etcd-1", "controller-1", primary["agent"]}
+    if is_candidate_down:
+        cluster.stop_node(idle_id)
+        crashed_ids.remove(idle_id)
+    pids = [node["pid"] for node in cluster.get_status()["nodes"] if node["id"] in crashed_ids]
+    for path in cache_paths:
+        path.with_name("slow-disk").write_text("2500")
+
+    cluster.run("tenant", "set", "main", "work_mem=8MB")
+    kill_trees(pids)
+    for path in cache_paths:
+        path.with_name("slow-disk").unlink()
+    start_nodes(cluster, started_ids)
+
+    def read_setting():
+        with contextlib.suppress(psycopg.OperationalError):
+            return run_sql(url, "SHOW work_mem")
+
+    assert wait_until(read_setting, "a primary without etcd") == "8MB"
