@@ -10,7 +10,9 @@ namespace baton::node {
 /// loop.
 ///
 /// An unproven etcd still accepts changes, because an outage of object storage must not prevent a failover or
-/// a higher log quota. Its lineage keeps those changes from hiding its age.
+/// a higher log quota. Its lineage keeps those changes from hiding its age. Tokens and other options need an
+/// etcd that is **corroborated**: it was proven once, and since then a running process has always had a copy
+/// of the catalog, which would reject an older etcd. Controllers and keepers pass that fact to each other.
 class CatalogProof {
  public:
   explicit CatalogProof(Node& node);
@@ -20,21 +22,29 @@ class CatalogProof {
   Task<Status> check_not_behind();
   /// Returns OK only if etcd is current, and Unavailable while that is unknown.
   Task<Status> check_current();
+  /// Returns Unavailable unless etcd is proven or corroborated. Call it after check_not_behind.
+  Task<Status> check_corroborated();
   void collect_waits(std::vector<Wait>& waits) const;
 
  private:
   [[nodiscard]] Verdict get_verdict() const;
   Task<> wait_for_comparison(TimePoint deadline);
   Task<> run_comparisons();
+  Task<> exchange_corroboration();
+  Task<> run_exchanges();
 
   Node& node_;
   AsyncCondition requested_{node_.executor};
   AsyncCondition compared_{node_.executor};
   std::optional<TimePoint> first_deadline_;
+  bool is_corroborated_ = false;
   /// The latest comparison.
   uint64_t session_ = 0;
   Verdict verdict_ = Verdict::make_unknown({kAwaitedObjectStorage});
   Status error_;
 };
+
+/// Lets the node hold the corroboration for controllers that restart.
+void add_corroboration_handler(Node& node);
 
 }  // namespace baton::node

@@ -21,6 +21,12 @@ Task<StatusOr<Operation>> run_operation(Cluster* cluster, std::string name, Oper
   co_return result;
 }
 
+/// That change admits writes during an outage of object storage.
+bool changes_only_log_quota(proto::UpdateTenantRequest request) {
+  request.mutable_options()->clear_log_quota_bytes();
+  return !request.rotate_passwords() && request.options().ByteSizeLong() == 0;
+}
+
 }  // namespace
 
 proto::Actor make_cluster_actor() {
@@ -34,6 +40,9 @@ Task<StatusOr<Operation>> submit_operation(Cluster* cluster, Operation operation
   if (const Status status = validate_tenant_name(operation.tenant_name()); !status.ok())
     co_return operation.has_creation() ? status : make_missing_tenant_error(operation.tenant_name());
   CO_RETURN_IF_ERROR(co_await cluster->confirm_catalog());
+  // `catalog restore` would discard the update of an older etcd. Other operations need object storage anyway.
+  if (operation.has_update() && !changes_only_log_quota(operation.update()))
+    CO_RETURN_IF_ERROR(co_await cluster->catalog_proof.check_corroborated());
   co_await cluster->monitor.recheck_down_nodes();
   co_return co_await cluster->operations->submit_operation(std::move(operation));
 }

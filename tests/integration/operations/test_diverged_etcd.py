@@ -2,6 +2,7 @@
 
 import pytest
 
+from support.api import ApiClient
 from support.control_plane import call_etcd, list_etcd_keys, list_stored_timelines, make_s3_client
 from support.items import create_item_tenant, insert_item, list_items
 from support.restored_machines import advance_revision, copy_disks, restore_and_change_etcd, restore_disks, start_nodes
@@ -95,3 +96,26 @@ def test_restoration_without_the_backup_gets_its_later_tenants_afterwards(cluste
     assert "needs an empty etcd" in cluster.run("catalog", "restore", check=False).stderr
     cluster.run("tenant", "create", "late", "--if-not-exists")
     assert list_items(url) == [1]
+
+
+def test_options_and_tokens_await_object_storage_only_after_a_restart_of_all_nodes(cluster):
+    client = ApiClient(cluster, "read")
+
+    def is_corroborated():
+        return "true" in call_node(cluster, "keeper-1", "CatalogCorroboration", "", "CatalogCorroboration")
+
+    wait_until(is_corroborated, "the corroboration on keeper-1")
+    cluster.stop_node("blob-1")
+    cluster.stop_node("controller-1")
+    cluster.start_node("controller-1")
+    wait_for_unproven_etcd(cluster)
+    wait_until(lambda: client.get_status("GET", "/v1/tenants/main") == 200, "an accepted token")
+    cluster.run("tenant", "set", "main", "--cpu=200")
+
+    cluster.stop()
+    start_nodes(cluster, [node_id for node_id in cluster.list_local_node_ids() if node_id != "blob-1"])
+    wait_for_unproven_etcd(cluster)
+    assert "etcd may be an older copy" in cluster.run("tenant", "set", "main", "--protect", check=False).stderr
+    cluster.start_node("blob-1")
+    wait_until(lambda: client.get_status("GET", "/v1/tenants/main") == 200, "an accepted token")
+    assert not client.fetch_result("GET", "/v1/tenants/main")["is_protected"]
