@@ -262,6 +262,12 @@ proctype contact_peer(byte keeper; byte peer) {
 #define is_released_at_witnesses (is_releasing && OWNER_MEMORY.unread_witnesses == 0 && !has(listed_by_any, exclusion))
 #define is_certifier has(get_certifiers(exclusion, owners[exclusion] % KEEPERS), keeper)
 
+#ifdef WITHOUT_LISTS_FOR_WARMTH
+#define listed_for_warmth listings[0]
+#else
+#define listed_for_warmth listed_by_all
+#endif
+
 proctype run_certifier(byte keeper; byte exclusion) {
   do
   :: d_step { has(OWNER_DISK.open, exclusion) && is_certifier && OWNER_MEMORY.is_active && M.is_active ->
@@ -270,6 +276,10 @@ proctype run_certifier(byte keeper; byte exclusion) {
        D.has_fact = D.has_fact | OWNER_DISK.has_fact;
 #endif
        D.certificates = D.certificates | bit_of(exclusion) }
+#ifdef WARM_BY_CERTIFICATE
+  /* An active holder of a certificate whose exclusion is listed has the fact, whatever the other two disks hold. */
+  :: d_step { is_committed && M.is_active && has(D.certificates & listed_for_warmth, exclusion) && !D.has_fact -> assert(false) }
+#endif
   :: d_step { is_releasing && is_certifier ->
 #ifndef WITHOUT_REVOCATION
        D.certificates = D.certificates & ~bit_of(exclusion);

@@ -37,7 +37,15 @@ def test_removing_a_rule_gives_a_counterexample(rule, definitions, tmp_path):
     assert "assertion violated" in check_model(f"{definitions} WITHOUT_{rule}", tmp_path)
 
 
-@pytest.mark.parametrize("definitions", ["MAX_BATCH=4", "MAX_BATCH=5 HAS_SPARES=0", "ETCD_RESTORE HAS_SPARES=0"])
+@pytest.mark.parametrize(
+    "definitions",
+    [
+        "MAX_BATCH=4",
+        "MAX_BATCH=5 HAS_SPARES=0",
+        "ETCD_RESTORE HAS_SPARES=0",
+        "LISTED_SHUTDOWN ETCD_RESTORE HAS_SPARES=0",
+    ],
+)
 def test_witnesses_confirm_no_disk_that_has_lost_data(definitions, tmp_path):
     assert is_exhaustive_without_errors(check_model(definitions, tmp_path, "witnesses.pml"))
 
@@ -51,6 +59,8 @@ def test_witnesses_confirm_no_disk_that_has_lost_data(definitions, tmp_path):
         "FIRST_MARKER",
         "CLEAN_SHUTDOWN_PROOF",
         "ETCD_SESSION ETCD_RESTORE HAS_SPARES=0",
+        "UNLISTING LISTED_SHUTDOWN ETCD_RESTORE HAS_SPARES=0",
+        "SHUTDOWN_ON_DISK LISTED_SHUTDOWN ETCD_RESTORE HAS_SPARES=0",
         "INTERRUPTION",
         "DURABLE_INTERRUPTION",
         "CLAIM_OF_STALE_LOG",
@@ -69,8 +79,8 @@ def test_removing_a_witness_rule_gives_a_counterexample(rule, tmp_path):
         "ATOMIC_QUORUMS REBOOTS=4",
         "ATOMIC_QUORUMS EXCLUSIONS=2",
         "MEMBERSHIP REBOOTS=1",
-        "ETCD_RESTORE REBOOTS=1",
-        "ETCD_RESTORE ATOMIC_QUORUMS",
+        "ETCD_RESTORE WARM_BY_CERTIFICATE REBOOTS=1",
+        "ETCD_RESTORE WARM_BY_CERTIFICATE ATOMIC_QUORUMS",
     ],
 )
 def test_recovery_by_pairs_loses_nothing_with_an_undetected_old_disk(definitions, tmp_path):
@@ -86,6 +96,7 @@ def test_recovery_by_pairs_loses_nothing_with_an_undetected_old_disk(definitions
         "WITHOUT_COPY ATOMIC_QUORUMS",
         "WITHOUT_ETCD_READ ATOMIC_QUORUMS",
         "WITHOUT_BUCKET ETCD_RESTORE ATOMIC_QUORUMS",
+        "WITHOUT_LISTS_FOR_WARMTH ETCD_RESTORE WARM_BY_CERTIFICATE ATOMIC_QUORUMS",
         "WITHOUT_REVOCATION ATOMIC_QUORUMS",
         "WITHOUT_CONFIRMATION ATOMIC_QUORUMS",
         "WITHOUT_RELEASING_PHASE ATOMIC_QUORUMS",
