@@ -48,10 +48,11 @@ RecoveryTarget RecoveryAnswers::get_target() const {
   return target;
 }
 
-bool RecoveryAnswers::has_witness_quorum() const {
+bool RecoveryAnswers::has_witness_quorum(bool counts_stale_peers) const {
   return has_quorum(configuration_, [&](const std::string& voter_id) {
     const proto::PeerLogState* answer = find_answer(voter_id);
-    return voter_id == keeper_id_ || (answer != nullptr && !answer->metadata().is_stale());
+    return voter_id == keeper_id_ ||
+           (answer != nullptr && (counts_stale_peers || !answer->metadata().is_stale()));
   });
 }
 

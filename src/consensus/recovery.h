@@ -62,7 +62,8 @@ class RecoveryAnswers {
   [[nodiscard]] RecoveryTarget get_target() const;
 
   /// Whether the keeper forms a quorum with peers that are not stale, one of which would know a later claim.
-  [[nodiscard]] bool has_witness_quorum() const;
+  /// An operator's confirmation of the disk lets stale peers count.
+  [[nodiscard]] bool has_witness_quorum(bool counts_stale_peers = false) const;
   [[nodiscard]] bool have_all_voters_answered() const;
 
  private:

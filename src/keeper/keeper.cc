@@ -126,11 +126,12 @@ void Keeper::tick() {
 }
 
 void Keeper::stop(std::function<void()> finish) {
-  space_manager_.save_progress();
-  store_.duplicate_metadata();
-  Journal& journal = store_.get_journal();
-  journal.run_when_durable([this, &journal, finish = std::move(finish)] {
-    journal.stop([this, finish] { verifier_.publish_shutdown(finish); });
+  bucket_witness_.list_shutdown([this, finish = std::move(finish)] {
+    space_manager_.save_progress();
+    store_.duplicate_metadata();
+    Journal& journal = store_.get_journal();
+    journal.run_when_durable(
+        [this, &journal, finish] { journal.stop([this, finish] { verifier_.publish_shutdown(finish); }); });
   });
 }
 
@@ -231,7 +232,7 @@ void Keeper::handle_confirm_disk(const proto::ConfirmDiskRequest& request,
     if (log->is_removed()) continue;
     if (log->acceptor.get_metadata().is_stale()) {
       reply.set_stale_log_count(reply.stale_log_count() + 1);
-    } else if (!log->is_verified() && !verifier_.is_continuous(*log)) {
+    } else if (!log->is_verified()) {
       reply.set_confirmed_log_count(reply.confirmed_log_count() + 1);
     }
   }

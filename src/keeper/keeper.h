@@ -41,7 +41,7 @@ class Keeper {
   Status start();
   /// Call it every kTickInterval.
   void tick();
-  /// Stops acknowledging, records a clean shutdown in the witness, and runs `finish`.
+  /// Stops acknowledging, records a clean shutdown in the witnesses, and runs `finish`.
   void stop(std::function<void()> finish);
 
   /// A tenant's record in the catalog, at start-up and after each change.
@@ -98,6 +98,13 @@ class Keeper {
   }
   /// Whether the journal is the one that the previous process left, and the machine has not rebooted since.
   [[nodiscard]] bool has_continuous_journal() const { return verifier_.has_local_continuity(); }
+  [[nodiscard]] CertificateList list_certificates(const Log& log) const {
+    return certificates_.list_for_log(log);
+  }
+  /// Whether etcd and the bucket have listed `exclusion` in this incarnation. Otherwise starts to read them.
+  bool check_listings(const proto::Exclusion& exclusion) {
+    return prover_.check_listings(exclusion).get_kind() == Verdict::kCurrent;
+  }
   /// Another store has committed different WAL, at `fork_lsn` or later.
   void record_fork(TimelineId timeline, Lsn fork_lsn);
   [[nodiscard]] const auto& get_logs() const { return store_.get_logs(); }

@@ -5,6 +5,7 @@
 #include "keeper/node_environment.h"
 #include "keeper/serving/tenant_metrics.h"
 #include "node/catalog_peers.h"
+#include "node/catalog_proof.h"
 #include "node/disk_monitor.h"
 #include "node/tenant_exchange.h"
 #include "runtime/metrics.h"
@@ -20,7 +21,7 @@ constexpr Duration kCatalogPollInterval = 500ms;
 /// How long a request for a new log waits for a keeper that has just started.
 constexpr Duration kCreationWait = 3s;
 /// `baton down` stops etcd too, and the next start does not depend on the clean-shutdown marker.
-constexpr Duration kShutdownTimeout = 1s;
+constexpr Duration kShutdownTimeout = 2s;
 
 void set_counter(const std::string& name, const std::string& help, uint64_t value) {
   prometheus::Counter& counter = metrics::get_counter("baton_keeper_" + name + "_total", help);
@@ -81,6 +82,7 @@ class KeeperService : public node::Service {
       asio::post(node_->executor, [this, previous, current] { apply_tenant_change(previous, current); });
     });
     node::add_tenant_exchange_handler(node);
+    node::add_corroboration_handler(node);
     disk_monitor_.emplace(node);
     spawn(node.executor, run_ticks());
     spawn(node.executor, poll_peer_catalogs());
@@ -109,6 +111,7 @@ class KeeperService : public node::Service {
       stopped->notify_all();
     });
     co_await stopped->wait_until([this] { return is_stopped_; }, Clock::now() + kShutdownTimeout);
+    if (!is_stopped_) spdlog::warn("cannot record a clean shutdown within {} s", kShutdownTimeout / 1s);
   }
 
  private:

@@ -1,7 +1,9 @@
 #include "keeper/cold/cold_logs.h"
 
 #include "consensus/election.h"
+#include "consensus/membership.h"
 #include "consensus/quorum.h"
+#include "keeper/cold/reserved_file.h"
 #include "node/catalog_peers.h"
 
 namespace baton::keeper {
@@ -56,8 +58,9 @@ Status ColdLogs::start() {
     // After the next local marker, the journal is continuous again.
     RETURN_IF_ERROR(remove_tree(node_.data_directory / kFileName));
     file_.clear_proven_lsns();
-    has_unsaved_changes_ = true;
   }
+  // The first write reserves the space for the later ones.
+  has_unsaved_changes_ = true;
   spawn(node_.executor, run_rounds());
   spawn(node_.executor, save_changes());
   return OkStatus();
@@ -118,6 +121,13 @@ proto::WarmLogList ColdLogs::list_warm_logs(const proto::ListWarmLogsRequest& re
     const Lsn lsn = std::max(log->readable_lsn, Lsn(file_.proven_lsns().at(timeline)));
     proto::WarmLog& entry = (*list.mutable_logs())[timeline];
     entry.set_is_corroborated(corroborated_timelines_.contains(log->timeline) && !has_lost_etcd());
+    if (const auto ids = corroborated_certificate_ids_.find(log->timeline);
+        ids != corroborated_certificate_ids_.end() && log->is_active()) {
+      for (const proto::Certificate& certificate : keeper_.list_certificates(*log)) {
+        if (std::ranges::count(ids->second, certificate.id()) > 0)
+          *entry.add_certified_exclusions() = certificate.exclusion();
+      }
+    }
     entry.set_last_log_term(log->get_position().last_log_term.value);
     entry.mutable_end()->set_lsn(lsn.value);
     if (lsn > log->readable_lsn) continue;
@@ -218,6 +228,36 @@ void ColdLogs::evaluate_evidence(ColdLog& cold_log) {
   } else if (cold_log.verdict.get_kind() == Verdict::kCurrent ||
              (cold_log.is_confirmed && cold_log.has_finished_survey)) {
     mark_warm(timeline, log_client::find_greatest_end(cold_log.reports));
+  } else if (cold_log.has_finished_survey) {
+    accept_certified_report(cold_log, log);
+  }
+}
+
+void ColdLogs::accept_certified_report(ColdLog& cold_log, const Log& log) {
+  const proto::Configuration& configuration = log.acceptor.get_configuration();
+  if (!log.is_active() || !consensus::is_stable(configuration) || configuration.members_size() != 3) return;
+  for (const auto& [peer_id, report] : cold_log.warm_peers) {
+    for (const proto::Exclusion& exclusion : report.certified_exclusions()) {
+      const std::set<std::string> keeper_ids{peer_id, exclusion.owner_id(), exclusion.excluded_id()};
+      const auto is_named = [&](const proto::NodeAddress& member) {
+        return keeper_ids.contains(member.id());
+      };
+      if (!std::ranges::all_of(configuration.members(), is_named) || !keeper_.check_listings(exclusion))
+        continue;
+      cold_log.peer_report = report;
+      cold_log.verdict = Verdict::make_unknown({peer_id});
+      return;
+    }
+  }
+}
+
+void ColdLogs::record_corroborated_certificates() {
+  for (const TimelineId timeline : corroborated_timelines_) {
+    corroborated_certificate_ids_.erase(timeline);
+    const Log* log = keeper_.find_log(timeline);
+    if (log == nullptr || !log->is_active()) continue;
+    for (const proto::Certificate& certificate : keeper_.list_certificates(*log))
+      corroborated_certificate_ids_[timeline].push_back(certificate.id());
   }
 }
 
@@ -327,6 +367,7 @@ Task<> ColdLogs::run_rounds() {
   while (true) {
     const TimePoint start_time = Clock::now();
     if (has_lost_etcd()) corroborated_timelines_.clear();
+    record_corroborated_certificates();
     etcd_session_ = node_.catalog->get_session();
     round_time_ = start_time;
     track_all_logs();
@@ -350,7 +391,7 @@ Task<> ColdLogs::save_changes() {
         file_.awaited_pageservers().empty() ? Durability::kUnsynced : Durability::kSynced;
     const std::string content = encode_stored_message(file_);
     status = co_await run_blocking(node_.blocking_executor, [&] {
-      return write_file_atomically(node_.data_directory / kFileName, content, durability);
+      return write_reserved_file(node_.data_directory / kFileName, content, durability);
     });
   }
 }

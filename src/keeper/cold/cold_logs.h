@@ -1,5 +1,6 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
 
 #include <deque>
@@ -64,6 +65,10 @@ class ColdLogs {
   /// Also remembers the current page servers of `tenant`.
   AwaitedNodes update_stores(const proto::TenantRecord& tenant);
   void evaluate_evidence(ColdLog& cold_log);
+  /// Accepts the report of a peer whose certificate shows that the other two members have committed nothing
+  /// without it.
+  void accept_certified_report(ColdLog& cold_log, const Log& log);
+  void record_corroborated_certificates();
   /// Whether etcd may have been restored since the previous round.
   [[nodiscard]] bool has_lost_etcd() const;
   void handle_peer_report(const Log& log, const std::string& peer_id, const proto::WarmLog& report);
@@ -84,6 +89,8 @@ class ColdLogs {
   std::map<TimelineId, ColdLogPtr> cold_logs_;
   /// See WarmLog.is_corroborated.
   absl::flat_hash_set<TimelineId> corroborated_timelines_;
+  /// The certificates that each log had when it was last corroborated.
+  absl::flat_hash_map<TimelineId, std::vector<uint64_t>> corroborated_certificate_ids_;
   uint64_t etcd_session_ = 0;
   TimePoint round_time_;
   AsyncCondition log_added_{node_.executor};

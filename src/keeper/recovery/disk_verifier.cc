@@ -72,6 +72,7 @@ Status DiskVerifier::confirm_disk() {
   state.set_first_etcd_incarnation(0);
   state.clear_interruption_marker();
   shutdown_incarnation_ = 0;
+  is_confirmed_ = true;
   state.set_confirmation_time_us(environment_.get_unix_time_us());
   store_.save_state();
   store_.get_journal().run_when_durable(handlers_.handle_evidence);

@@ -44,7 +44,7 @@ class DiskVerifier {
   /// Queues an operator's statement that the disk is continuous. Fails until etcd's marker has been checked.
   Status confirm_disk();
   /// Returns the incarnation whose clean shutdown etcd shows, or 0. That proves the disk continuous only once
-  /// a peer confirms that etcd was not restored together with it.
+  /// a peer or the bucket confirms that etcd was not restored together with it.
   [[nodiscard]] uint64_t get_unconfirmed_shutdown() const { return shutdown_incarnation_; }
   void confirm_shutdown();
   /// Returns whether etcd has no marker of another disk of this keeper. Otherwise starts to remove them.
@@ -63,6 +63,8 @@ class DiskVerifier {
   [[nodiscard]] uint64_t get_founding_incarnation() const;
   /// Whether the local witness has shown that the journal is the one that the previous process left.
   [[nodiscard]] bool has_local_continuity() const { return has_local_continuity_; }
+  /// Whether confirm_disk has succeeded in this process.
+  [[nodiscard]] bool is_confirmed() const { return is_confirmed_; }
   /// Whether etcd has a marker of this process.
   [[nodiscard]] bool has_published_marker() const { return published_marker_.incarnation() != 0; }
   [[nodiscard]] bool has_listed_tenants() const { return step_ == Step::kPublishMarkers && has_all_logs(); }
@@ -115,6 +117,7 @@ class DiskVerifier {
   TimePoint idle_start_time_;
   bool has_local_continuity_ = false;
   bool is_verdict_known_ = false;
+  bool is_confirmed_ = false;
   bool has_reported_failure_ = false;
 };
 

@@ -43,7 +43,9 @@ LogProver::Outcome LogProver::evaluate_answers(Log& log, const consensus::PeerSt
   const Verdict verdict = check_majorities(log, answers);
   proof.awaited_nodes = verdict.get_awaited_nodes();
   bool is_witnessed = !log.is_verified() && !metadata.is_stale() && verifier_.is_continuous(log) &&
-                      answers.has_witness_quorum();
+                      answers.has_witness_quorum(verifier_.is_confirmed());
+  proof.lacks_intact_peer =
+      !answers.has_witness_quorum() && answers.has_witness_quorum(/*counts_stale_peers=*/true);
   // A later incarnation that was active without a claim is known to etcd, and to at least one voter.
   const bool has_etcd_lost_markers = verifier_.has_etcd_lost_markers(log);
   if (has_etcd_lost_markers && !answers.have_all_voters_answered()) is_witnessed = false;
@@ -54,6 +56,11 @@ LogProver::Outcome LogProver::evaluate_answers(Log& log, const consensus::PeerSt
     proof.awaited_nodes.insert(kAwaitedEtcd);
   }
   if (!is_witnessed && verdict.get_kind() != Verdict::kCurrent) return Outcome::kWaiting;
+  const bool awaits_unlisting = bucket_witness_.awaits_unlisting(log);
+  if (awaits_unlisting && !answers.have_all_voters_answered()) {
+    proof.awaited_nodes.insert(kAwaitedObjectStorage);
+    return Outcome::kWaiting;
+  }
 
   const bool needs_claim = metadata.is_stale() || !verifier_.has_published_marker();
   if (needs_claim && get_claim(metadata, options_.keeper_id) != get_incarnation()) {
@@ -63,7 +70,7 @@ LogProver::Outcome LogProver::evaluate_answers(Log& log, const consensus::PeerSt
   }
   if (verdict.get_kind() == Verdict::kCurrent) log.confirmed_incarnation = get_incarnation();
   if (is_witnessed) {
-    if (has_etcd_lost_markers) log.acceptor.mark_proven(get_incarnation());
+    if (has_etcd_lost_markers || awaits_unlisting) log.acceptor.mark_proven(get_incarnation());
     store_.save_metadata(log);
     log.verification = Verification::kWitness;
     return Outcome::kWitnessed;
@@ -80,7 +87,8 @@ Wait LogProver::describe_wait(const Log& log, const Proof& proof) const {
             .purpose = "prove that its disk is current"};
   if (log.acceptor.get_metadata().is_stale() || log.is_verified()) {
     wait.purpose = "recover what its disk has lost";
-  } else if (!verifier_.is_continuous(log) || verifier_.has_etcd_lost_markers(log)) {
+  } else if (!verifier_.is_continuous(log) || verifier_.has_etcd_lost_markers(log) ||
+             proof.lacks_intact_peer) {
     wait.remedy = fmt::format(
         "if their data is gone and this disk is no restored copy, run `baton node confirm-disk {}`",
         options_.keeper_id);
@@ -95,9 +103,7 @@ Verdict LogProver::check_majorities(const Log& log, const consensus::RecoveryAns
 
   AwaitedNodes awaited_witnesses;
   Verdict certified_verdict = answers.check_majorities(is_intact, [&](const proto::Exclusion& exclusion) {
-    Verdict listing_verdict = Verdict::make_current();
-    for (const Witness witness : kWitnesses)
-      listing_verdict.merge_verdict(check_exclusion(exclusion, witness));
+    const Verdict listing_verdict = check_listings(exclusion);
     if (listing_verdict.get_kind() == Verdict::kUnknown)
       awaited_witnesses.merge(AwaitedNodes(listing_verdict.get_awaited_nodes()));
     return listing_verdict.get_kind() == Verdict::kCurrent;
@@ -108,6 +114,12 @@ Verdict LogProver::check_majorities(const Log& log, const consensus::RecoveryAns
   }
   if (!awaited_witnesses.empty()) certified_verdict.merge_verdict(Verdict::make_unknown(awaited_witnesses));
   return certified_verdict;
+}
+
+Verdict LogProver::check_listings(const proto::Exclusion& exclusion) {
+  Verdict verdict = Verdict::make_current();
+  for (const Witness witness : kWitnesses) verdict.merge_verdict(check_exclusion(exclusion, witness));
+  return verdict;
 }
 
 Verdict LogProver::check_exclusion(const proto::Exclusion& exclusion, Witness witness) {

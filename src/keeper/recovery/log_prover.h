@@ -20,6 +20,8 @@ class LogProver {
     /// The log was known to be stale when `target` was found.
     bool is_for_stale_log = false;
     AwaitedNodes awaited_nodes;
+    /// Only stale peers have answered.
+    bool lacks_intact_peer = false;
   };
   enum class Outcome {
     kWaiting,
@@ -47,6 +49,10 @@ class LogProver {
   /// Whether `answer` precedes the claim of an inactive log, so that it proves nothing.
   [[nodiscard]] bool lacks_claim(const Log& log, const proto::PeerLogState& answer) const;
   Outcome evaluate_answers(Log& log, const consensus::PeerStates& peers, Proof& proof);
+
+  /// Returns kCurrent if both witnesses have listed `exclusion` in this incarnation, and otherwise reads them
+  /// again.
+  Verdict check_listings(const proto::Exclusion& exclusion);
 
   [[nodiscard]] Wait describe_wait(const Log& log, const Proof& proof) const;
   [[nodiscard]] bool is_absent_from_catalog(const Log& log) const {

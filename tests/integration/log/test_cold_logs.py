@@ -11,7 +11,7 @@ import pytest
 
 from support.items import create_item_tenant, insert_item, list_items, run_sql
 from support.processes import freeze_tree, resume_processes
-from support.restored_machines import copy_disks, restore_disks, start_nodes
+from support.restored_machines import copy_disks, restore_disks, start_nodes, wait_for_keepers
 from support.rpc import call_node, run_protoc
 from support.waiting import wait_until
 
@@ -381,3 +381,27 @@ def test_confirmed_disk_ends_the_wait_for_a_page_server_that_never_returns(clust
     wait_until(lambda: not cluster.get_tenant()["awaited_nodes"], "the end of the wait")
     cluster.wait_for_primary()
     assert list_items(url) == [1]
+
+
+def test_reboot_with_etcd_beside_a_dead_machine_awaits_no_page_server(cluster):
+    url, tenant = cluster.get_url(), cluster.get_tenant()
+    run_sql(url, "CREATE TABLE item AS SELECT 1 AS id")
+    wait_for_keepers(cluster, tenant["timeline"])
+    request = f"timelines: 0x{tenant['timeline']}"
+
+    def has_report(text):
+        return text in call_node(cluster, "keeper-3", "ListWarmLogsRequest", request, "WarmLogList")
+
+    wait_until(lambda: has_report("is_corroborated: true"), "a corroborated log on keeper-3")
+    power_off_keeper(cluster, "keeper-1")
+    cluster.kill_node(tenant["pageservers"][1])
+    wait_until(lambda: has_report('excluded_id: "keeper-1"'), "a corroborated certificate on keeper-3")
+    power_off_keeper(cluster, "keeper-2")
+    cluster.kill_node("etcd-1")
+    wait_until(lambda: not has_report("is_corroborated: true"), "the end of the session of keeper-3 with etcd")
+    start_nodes(cluster, ["etcd-1", "keeper-2"])
+
+    wait_until(lambda: call_node(cluster, "keeper-2", "ListWarmLogsRequest", request, "WarmLogList"), "a warm log")
+    cluster.swap()
+    insert_item(url, 2)
+    assert list_items(url) == [1, 2]

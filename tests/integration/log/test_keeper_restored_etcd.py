@@ -47,6 +47,16 @@ def has_followed_etcd(cluster, keeper_id, peer_id):
     return "has_followed_etcd: true" in call_node(cluster, keeper_id, "PollPeerRequest", request, "PollPeerReply")
 
 
+def try_recorded_shutdown(cluster, keeper_id):
+    """Stops the keeper, and starts it again if etcd or the bucket has missed the timeout of its shutdown."""
+    log_length = len(cluster.read_log(keeper_id))
+    cluster.stop_node(keeper_id)
+    if "cannot record a clean shutdown" not in cluster.read_log(keeper_id)[log_length:]:
+        return True
+    cluster.start_node(keeper_id)
+    cluster.wait_until_up(keeper_id)
+
+
 def test_older_copy_of_etcd_does_not_reopen_a_released_exclusion(new_cluster, tmp_path):
     cluster = new_cluster
     # Item 2 stays out of layer files and object storage, however long the set-up takes.
@@ -121,3 +131,20 @@ def test_keeper_that_stopped_before_a_reboot_serves_beside_a_dead_one(cluster):
 
     wait_until(lambda: try_insert_item(url, 3), "a commit without keeper-2")
     assert list_items(url) == [1, 2, 3]
+
+
+def test_keepers_that_stopped_before_a_reboot_with_etcd_serve_beside_a_dead_one(cluster):
+    url, keeper_ids = cluster.get_url(), ["keeper-1", "keeper-2"]
+    run_sql(url, "CREATE TABLE item (id int PRIMARY KEY); INSERT INTO item VALUES (1)")
+    wait_for_keepers(cluster, cluster.get_tenant()["timeline"])
+    marker_paths = list_marker_paths([cluster.get_node(keeper_id) for keeper_id in keeper_ids])
+    for keeper_id in keeper_ids:
+        wait_until(lambda: try_recorded_shutdown(cluster, keeper_id), f"a clean shutdown of {keeper_id}")
+    cluster.stop_node("etcd-1")
+    cluster.kill_node("keeper-3")
+    for marker_path in marker_paths:
+        marker_path.unlink()
+    start_nodes(cluster, ["etcd-1", *keeper_ids])
+
+    wait_until(lambda: try_insert_item(url, 2), "a commit without keeper-3")
+    assert list_items(url) == [1, 2]
