@@ -77,6 +77,41 @@ bool should_abort(const Cluster& cluster, const TenantRecord& tenant, Duration f
          consensus::has_quorum(consensus::abort_membership_change(configuration), is_usable);
 }
 
+/// Returns `target` with another keeper in place of the learner `full_id`, if this change has one left to
+/// try.
+std::optional<consensus::KeeperList> replace_full_learner(const Cluster& cluster, const TenantRecord& tenant,
+                                                          const std::string& full_id) {
+  consensus::KeeperList target = tenant.keeper_change().target();
+  const auto learner = std::ranges::find(target, full_id, &proto::NodeAddress::id);
+  if (learner == target.end()) return std::nullopt;
+  NodeIds peer_ids = list_ids(target);
+  std::erase(peer_ids, full_id);
+  NodeIds excluded_ids = list_ids(consensus::list_keepers(tenant.keepers()));
+  std::ranges::copy(tenant.keeper_change().removed_keepers(), std::back_inserter(excluded_ids));
+  const Inventory inventory = cluster.make_inventory();
+  const NodeUsage* spare =
+      inventory.select_node(inventory.make_demand(tenant, kKeeper, peer_ids, excluded_ids));
+  if (spare == nullptr || !spare->health.is_live) return std::nullopt;
+  // Only the replacement of a keeper that is down is worth a zone.
+  if (inventory.count_in_zone(peer_ids, spare->node.zone()) >
+          inventory.count_in_zone(peer_ids, learner->zone()) &&
+      std::ranges::all_of(list_ids(tenant.keepers().members()), std::bind_front(&Cluster::is_live, &cluster)))
+    return std::nullopt;
+  *learner = spare->node;
+  std::ranges::sort(target, {}, &proto::NodeAddress::id);
+  return target;
+}
+
+/// The voters stay the same, so the aborted configuration need not be installed first.
+Task<StatusOr<TenantRecord>> restart_change(Cluster* cluster, TenantRecord tenant,
+                                            consensus::KeeperList target) {
+  return modify_generation(cluster, std::move(tenant), [target = std::move(target)](TenantRecord& current) {
+    set_configuration(current, consensus::abort_membership_change(current.keepers()));
+    set_configuration(current, consensus::begin_membership_change(current.keepers(), target));
+    *current.mutable_keeper_change()->mutable_target() = target;
+  });
+}
+
 /// A removed keeper that is down learns the configuration from the catalog or its peers when it returns.
 Task<StatusOr<TenantRecord>> complete_change(Cluster* cluster, TenantRecord tenant,
                                              proto::SetConfigurationRequest request) {
@@ -100,12 +135,20 @@ Task<StatusOr<TenantRecord>> run_step(Cluster* cluster, TenantRecord tenant, Dur
   update_addresses(*cluster, target);
   consensus::MembershipStep step(timeline, tenant.keepers(), std::move(target));
   const TimePoint start_time = Clock::now();
+  // By learner: since when its journal has been full.
+  std::map<std::string, TimePoint> full_times;
   for (Duration delay = 5ms;; delay = std::min<Duration>(2 * delay, 200ms)) {
     if (const auto next = find_address_update(*cluster, tenant.keepers()))
       co_return co_await store_configuration(cluster, tenant, *next);
     for (const auto& state : co_await cluster->call_live_nodes<proto::LogState>(
              keeper_ids, step.make_request(), kRequestTimeout)) {
-      if (state.ok()) step.handle_reply(*state);
+      if (!state.ok()) continue;
+      step.handle_reply(*state);
+      if (state->is_journal_full() && !consensus::is_voter(tenant.keepers(), state->keeper_id())) {
+        full_times.try_emplace(state->keeper_id(), Clock::now());
+      } else {
+        full_times.erase(state->keeper_id());
+      }
     }
     if (const auto next = step.get_next_configuration())
       co_return co_await store_configuration(cluster, tenant, *next);
@@ -115,6 +158,15 @@ Task<StatusOr<TenantRecord>> run_step(Cluster* cluster, TenantRecord tenant, Dur
       spdlog::warn("tenant {} returns to its old keepers, because a new one is down", tenant.name());
       co_return co_await store_configuration(cluster, tenant,
                                              consensus::abort_membership_change(tenant.keepers()));
+    }
+    for (auto& [keeper_id, full_time] : full_times) {
+      if (Clock::now() < full_time + failover_timeout) continue;
+      full_time = Clock::now();
+      const auto new_target = replace_full_learner(*cluster, tenant, keeper_id);
+      if (!new_target) continue;
+      spdlog::warn("tenant {} moves to keepers {}, because the journal of {} is full", tenant.name(),
+                   fmt::join(list_ids(*new_target), ", "), keeper_id);
+      co_return co_await restart_change(cluster, tenant, *new_target);
     }
     const bool has_quorum =
         step.is_installed() &&

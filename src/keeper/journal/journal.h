@@ -42,6 +42,12 @@ class Journal {
   /// Returns how much more the journal can grow, the rest of its current segment included, before only the
   /// space for term starts and for the WAL of reads is left. Markers stop there too.
   [[nodiscard]] uint64_t get_available_bytes() const;
+  /// Returns the unused bytes of the prepared segments.
+  [[nodiscard]] uint64_t get_prepared_bytes() const;
+  /// Returns the distance from the start of the first needed segment to the end of the last record.
+  [[nodiscard]] uint64_t get_used_bytes() const {
+    return (tail_segment_id_ - first_segment_id_) * options_.segment_bytes + tail_offset_;
+  }
   /// Returns for how long no batch has become durable although one is queued.
   [[nodiscard]] Duration get_stall_duration() const;
   /// Copies `record`. If no segment is ready for it, it and all later records wait for one.
@@ -83,8 +89,6 @@ class Journal {
 
   /// Locks the last batch, after adding one unless the last is open and has space for `record_bytes`.
   std::unique_lock<std::mutex> lock_open_batch(uint64_t record_bytes);
-  /// Returns the unused bytes of the prepared segments.
-  [[nodiscard]] uint64_t get_prepared_bytes() const;
   void add_batch(uint64_t record_bytes);
   void submit_batches();
   /// Runs on the writer thread.

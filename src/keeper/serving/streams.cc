@@ -65,7 +65,11 @@ proto::LogState Streams::make_state(TimelineId timeline, bool has_history) const
     }
     if (const auto gap = log->index.find_gap({log->uploaded_lsn, log->flush_lsn}))
       state.set_gap_lsn(gap->start_lsn.value);
-    state.set_is_journal_full(store_.get_journal().is_full());
+    // A learner stops copying before the journal refuses the smallest append.
+    const Journal& journal = store_.get_journal();
+    state.set_is_journal_full(journal.is_full() ||
+                              (journal.get_available_bytes() == 0 &&
+                               !consensus::is_voter(state.configuration(), options_.keeper_id)));
   }
   state.set_last_log_term(log->get_position().last_log_term.value);
   // WAL after an uncommitted gap may yet be discarded, and a reported position must not decrease in a term.

@@ -10,6 +10,10 @@ constexpr Duration kExpiryInterval = 10s;
 /// Most WAL is uploaded within this time, so moving much of it earlier would be wasted.
 constexpr Duration kMinRelocationAge = 10s;
 constexpr uint64_t kMaxRelocationBytes = kMiB;
+/// A copied record that does not fit into a segment leaves at most this fraction of it unused.
+constexpr uint64_t kCopyRecordDivisor = 64;
+/// A compaction starts when it can free this fraction of the disk, a quarter of the space for term starts.
+constexpr uint64_t kCompactionDivisor = 64;
 /// Keeps the batches with rewritten checkpoints small, because commits share them.
 constexpr size_t kMaxCheckpointsPerTick = 256;
 /// A log may have this multiple of the available space waiting for upload. One log can then take 80% of
@@ -60,6 +64,7 @@ void SpaceManager::tick() {
   }
   const Journal& journal = store_.get_journal();
   close_times_.resize(journal.get_durable_segment_id() - journal.get_first_segment_id(), now);
+  update_compaction();
   release_segments();
 }
 
@@ -95,8 +100,9 @@ void SpaceManager::release_segments() {
   while (!close_times_.empty()) {
     const uint64_t segment_id = journal.get_first_segment_id();
     if (const auto live = live_bytes_by_segment.find(segment_id); live != live_bytes_by_segment.end()) {
-      if (!should_relocate(live->second)) return;
-      may_use_reserve_ = live->second < options_.segment_bytes / 2;
+      const bool is_compacting = can_compact(live->second);
+      if (!is_compacting && !should_relocate(live->second)) return;
+      may_use_reserve_ = is_compacting || live->second < options_.segment_bytes / 2;
       plan_relocations(segment_id);
       return relocate_next_range();
     }
@@ -123,6 +129,36 @@ bool SpaceManager::rewrite_metadata(uint64_t segment_id) {
   }
   if (rewritten_count > 0) wait_for_journal();
   return rewritten_count == 0;
+}
+
+uint64_t SpaceManager::get_garbage_bytes() const {
+  const uint64_t used_bytes = store_.get_journal().get_used_bytes();
+  return used_bytes -
+         std::min(used_bytes, store_.get_usage().live_bytes + store_.get_usage().checkpoint_bytes);
+}
+
+void SpaceManager::update_compaction() {
+  const Journal& journal = store_.get_journal();
+  const uint64_t garbage_bytes = get_garbage_bytes();
+  if (!has_disk_pressure()) {
+    compaction_segment_id_.reset();
+    residual_garbage_bytes_ = 0;
+  } else if (!compaction_segment_id_) {
+    residual_garbage_bytes_ = std::min(residual_garbage_bytes_, garbage_bytes);
+    if (journal.get_available_bytes() == 0 &&
+        garbage_bytes >
+            residual_garbage_bytes_ + journal.get_segments().get_limit_bytes() / kCompactionDivisor)
+      compaction_segment_id_ = journal.get_durable_segment_id();
+  } else if (journal.get_first_segment_id() > *compaction_segment_id_) {
+    compaction_segment_id_.reset();
+    residual_garbage_bytes_ = garbage_bytes;
+  }
+}
+
+bool SpaceManager::can_compact(uint64_t live_bytes) const {
+  const Journal& journal = store_.get_journal();
+  return compaction_segment_id_ && journal.get_first_segment_id() <= *compaction_segment_id_ &&
+         journal.get_prepared_bytes() > live_bytes + options_.segment_bytes / 4;
 }
 
 bool SpaceManager::should_relocate(uint64_t live_bytes) const {
@@ -162,16 +198,24 @@ void SpaceManager::relocate_next_range() {
                   history_term = log->acceptor.get_history_term()](const StatusOr<std::string>& wal) {
                    const bool is_current = log->acceptor.get_history_term() == history_term &&
                                            range.end_lsn <= log->acceptor.get_end_lsn();
-                   if (!wal.ok() || !store_.get_journal().has_space(wal->size(), may_use_reserve_)) {
+                   if (!wal.ok() || (is_current && !copy_wal(*log, range.start_lsn, *wal)))
                      relocations_.clear();
-                   } else if (is_current) {
-                     store_.copy_wal(*log, range.start_lsn, *wal);
-                   }
                    relocate_next_range();
                  });
     return;
   }
   wait_for_journal();
+}
+
+bool SpaceManager::copy_wal(Log& log, Lsn start_lsn, std::string_view wal) {
+  const uint64_t record_bytes =
+      compaction_segment_id_ ? options_.segment_bytes / kCopyRecordDivisor : wal.size();
+  for (uint64_t offset = 0; offset < wal.size(); offset += record_bytes) {
+    const std::string_view part = wal.substr(offset, record_bytes);
+    if (!store_.get_journal().has_space(part.size(), may_use_reserve_)) return false;
+    store_.copy_wal(log, start_lsn + offset, part);
+  }
+  return true;
 }
 
 void SpaceManager::wait_for_journal() {

@@ -249,6 +249,34 @@ TEST_F(SpaceTest, RejectedWritersLeaveSpaceForTermStartsAndReads) {
   EXPECT_TRUE(commit_frames(elect_writer(), 50, 200));
 }
 
+TEST_F(SpaceTest, CompactionReclaimsPaddingOfTermStartsAndThenStops) {
+  change_options([](Options& options) { options.disk_quota_bytes = 16 * kMiB; });
+  cluster.object_store->has_outage = true;
+  create_log(TimelineId(100));
+  SimulatedWriter& large_writer = elect_writer(TimelineId(100));
+  write_within_quota(large_writer, 1000);
+  while (get_quota_usage(writer_) < 1) ASSERT_TRUE(commit_frames(writer_, 1, 50));
+  SimulatedWriter* writer = &writer_;
+  // These take several times the 1 MB that is left for them.
+  for (int term_count = 0; term_count < 300; ++term_count) {
+    writer->stop();
+    cluster.run_for(200ms);
+    writer = &elect_writer();
+    ASSERT_TRUE(commit_frames(*writer, 1, 50)) << term_count;
+  }
+  cluster.run_for(60s);
+  const uint64_t written_bytes = hosts[0].get_keeper().get_statistics().journal.written_bytes;
+  cluster.run_for(10s);
+  EXPECT_LT(hosts[0].get_keeper().get_statistics().journal.written_bytes, written_bytes + kMiB);
+  hosts[0].start();
+  EXPECT_FALSE(hosts[0]
+                   .get_keeper()
+                   .find_log(TimelineId(100))
+                   ->index.find_gap({kStartLsn, large_writer.get_proposer().get_commit_lsn()}));
+  ASSERT_TRUE(wait_until_active(0));
+  EXPECT_TRUE(has_committed_wal(0, *writer));
+}
+
 TEST_F(SpaceTest, FullJournalResumesAfterMarkersAndElections) {
   cluster.object_store->has_outage = true;
   for (SimulatedHost& host : hosts) host.storage.capacity_bytes = 3 * kMiB;

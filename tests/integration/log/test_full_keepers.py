@@ -1,0 +1,97 @@
+"""Keepers without free space still restart, start terms and can be replaced."""
+
+import contextlib
+
+import psycopg
+
+from support.disks import fill_disk, mount_small_disks
+from support.items import create_item_tenant, insert_item, list_items
+from support.restored_machines import start_nodes
+from support.rpc import call_node
+from support.waiting import wait_until
+
+KEEPER_IDS = ["keeper-1", "keeper-2", "keeper-3"]
+STORED_HEADER_BYTES = 12
+
+
+def write_wal(connection, megabytes):
+    for _ in range(megabytes):
+        connection.execute("SELECT pg_logical_emit_message(true, 'p', repeat('x', 1024 * 1024))")
+
+
+def has_stored_warm_log(data_directory, timeline):
+    with contextlib.suppress(FileNotFoundError):
+        message = (data_directory / "warm_logs").read_bytes()[STORED_HEADER_BYTES:]
+        return int(timeline, 16).to_bytes(8, "little") in message
+
+
+def test_log_that_is_created_on_full_file_systems_stays_warm_in_a_restart(cluster, tmp_path):
+    with mount_small_disks(cluster, dict.fromkeys(KEEPER_IDS, 128), tmp_path) as mount_points:
+        for mount_point in mount_points.values():
+            wait_until(lambda: has_stored_warm_log(mount_point, cluster.get_tenant()["timeline"]), "the first write")
+            fill_disk(mount_point)
+        url = create_item_tenant(cluster, "depot")
+        tenant = cluster.get_tenant("depot")
+        wait_until(
+            lambda: all(has_stored_warm_log(path, tenant["timeline"]) for path in mount_points.values()),
+            "the new log in warm_logs",
+        )
+        cluster.kill_node(tenant["pageservers"][1])
+        for keeper_id in KEEPER_IDS:
+            cluster.kill_node(keeper_id)
+        start_nodes(cluster, KEEPER_IDS)
+
+        cluster.swap("depot")
+        insert_item(url, 1)
+        assert list_items(url) == [1]
+
+
+def try_statement(connection, statement):
+    with contextlib.suppress(psycopg.errors.DiskFull):
+        return connection.execute(statement)
+
+
+def test_padding_of_small_commits_is_reclaimed_during_an_outage(new_cluster):
+    cluster = new_cluster
+    cluster.start(node_options={"keeper.disk_quota": "128MB"})
+    create_item_tenant(cluster, "depot")
+    cluster.query("CREATE TABLE filler (payload text); ALTER TABLE filler ALTER payload SET STORAGE PLAIN")
+    cluster.run("blob", "fault", "--outage")
+    with cluster.connect() as connection:
+        while try_statement(connection, "INSERT INTO filler SELECT repeat('x', 1000) FROM generate_series(1, 1000)"):
+            pass
+
+    def insert_or_swap(connection):
+        if try_statement(connection, "INSERT INTO item VALUES (1)"):
+            return True
+        cluster.swap("depot")
+
+    # Each takes a block of 4 kB, and about 20 MB are left for writers.
+    commit_count = 7000
+    with cluster.connect("depot") as connection:
+        for _ in range(commit_count):
+            wait_until(lambda: insert_or_swap(connection), "space for a commit")
+    cluster.swap("depot")
+    assert cluster.query("SELECT count(*) FROM item", name="depot") == [(commit_count,)]
+
+
+def test_replacement_leaves_a_learner_whose_journal_is_full(new_cluster):
+    cluster = new_cluster
+    cluster.start("--keepers=5", node_options={"controller.balance": "false", "controller.dead_timeout": "5s"})
+    member_ids = cluster.get_tenant()["keepers"]
+    small_id, large_id = sorted({node["id"] for node in cluster.list_nodes("keeper")} - set(member_ids))
+    for keeper_id in (small_id, large_id):
+        cluster.stop_node(keeper_id)
+    with (cluster.directory / "nodes" / f"{small_id}.toml").open("a") as settings:
+        settings.write('disk_quota = "128MB"\n')
+    cluster.start_node(small_id)
+    cluster.run("blob", "fault", "--outage")
+    with cluster.connect(admin=True) as connection:
+        write_wal(connection, 130)
+    cluster.kill_node(member_ids[0])
+    request = (cluster, small_id, "GetLogStateRequest", f"timeline: 0x{cluster.get_tenant()['timeline']}", "LogState")
+    wait_until(lambda: "learners" in call_node(*request), f"the learner {small_id}")
+    cluster.start_node(large_id)
+
+    wait_until(lambda: large_id in cluster.get_tenant()["keepers"], f"the member {large_id}")
+    assert small_id not in cluster.get_tenant()["keepers"]
