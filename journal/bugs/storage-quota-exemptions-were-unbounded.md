@@ -19,11 +19,14 @@ A nested statement has its own purpose (`write_purpose.cc`). Each exempt purpose
 of the tenant's size, and its commit is refused if the growth that remains exceeds the reserve.
 
 The reserves count pages and are no absolute sizes, because a tenant whose quota was lowered far below its size must still free space.
-The counts are in shared memory, so each new compute starts with full reserves.
+Each change of the counts is in the WAL, as a file of the start-up archive.
 
 ## Failed attempts
 
 A quarter of a small quota was too little for a `VACUUM` that merges the pending lists of three GIN indexes. Index pages may reach twice the quota.
+
+The counts were at first only in shared memory, and a tester (a model) renewed them with each swap.
+`test_triggers_of_a_deletion_have_their_own_reserve` now swaps.
 
 ## Cost
 

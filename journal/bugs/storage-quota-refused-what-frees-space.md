@@ -18,6 +18,11 @@ Only the process that ran a utility statement was exempt, at that statement's tr
 Parallel workers, the triggers of a deletion, index pages and the launcher each draw on a reserve. Once its reserve is spent, the launcher starts
 jobs without recording them.
 
+## Failed attempts
+
+The first version missed deferred triggers, as a tester (a model) found. Every trigger after a deletion in its transaction now uses that reserve
+(`test_deferred_trigger_of_a_deletion_uses_the_reserve`).
+
 ## Cost
 
 Ordinary use can exceed the quota by those reserves.

@@ -18,6 +18,10 @@ A statement that consists of the call gives up its xmin while it waits, if the b
 releases its virtual transaction lock, since replay may have found the xmin just before. A statement that reads rows after the call, or beside an
 open cursor, needs its snapshot and can still conflict, like any query.
 
+## Failed attempts
+
+The first version did not recognize the call under `EXECUTE` or `LIMIT`, as a tester (a model) found.
+
 ## Cost
 
 None.

@@ -32,6 +32,8 @@ inline constexpr std::string_view kTerminationFilePrefix = "baton_replication_te
 inline constexpr const char* kRequirementsFile = "baton_replication_requirements";
 /// The timeline and the timestamp of the last minute whose runs pg_cron has started, in decimal.
 inline constexpr const char* kCronMinuteFile = "baton_replication_cron_minute";
+/// The blocks that each WritePurpose has added beyond the storage quota, in decimal.
+inline constexpr const char* kQuotaReservesFile = "baton_replication_quota_reserves";
 
 struct StoredSlotHeader {
   /// The slot does not exist in any other timeline that inherits the file.

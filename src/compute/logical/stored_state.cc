@@ -197,6 +197,8 @@ void save_termination_file(size_t file_index, std::string_view content) {
   log_file(wal::kTerminationFilePrefix, std::to_string(file_index), content);
 }
 
+void save_quota_reserves_file(std::string_view content) { log_file(wal::kQuotaReservesFile, "", content); }
+
 void save_requirements_file(std::string_view content) { log_file(wal::kRequirementsFile, "", content); }
 
 void save_cron_minute_file(std::string_view content) {

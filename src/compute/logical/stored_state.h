@@ -23,9 +23,10 @@ void unpack_mappings();
 void save_mapping(const char* path);
 void remove_mapping(const char* name);
 
-/// These three do not flush the WAL.
+/// These four do not flush the WAL.
 void save_termination_file(size_t file_index, std::string_view content);
 void save_requirements_file(std::string_view content);
 void save_cron_minute_file(std::string_view content);
+void save_quota_reserves_file(std::string_view content);
 
 }  // namespace baton::compute

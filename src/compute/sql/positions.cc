@@ -35,6 +35,8 @@ namespace {
 
 /// The transaction whose snapshot is older than its call of baton.wait_for_lsn.
 LocalTransactionId waited_transaction_id = InvalidLocalTransactionId;
+/// Whether the latest utility statement is a client's EXECUTE, which runs its query in an invisible portal.
+bool is_client_execute = false;
 ExecutorStart_hook_type previous_executor_hook = nullptr;
 ProcessUtility_hook_type previous_utility_hook = nullptr;
 
@@ -54,6 +56,8 @@ bool contains_node(Node* node, void* expected_node) {
 Plan* find_plan_of_only_call(Node* call) {
   if (ActivePortal == nullptr || ActivePortal->strategy != PORTAL_ONE_SELECT) return nullptr;
   Plan* plan = linitial_node(PlannedStmt, ActivePortal->stmts)->planTree;
+  // A limit is computed before the first row.
+  if (IsA(plan, Limit)) plan = plan->lefttree;
   if (list_length(plan->targetlist) > 1 || plan->lefttree != nullptr) return nullptr;
   List* expressions = IsA(plan, FunctionScan) ? castNode(FunctionScan, plan)->functions : plan->targetlist;
   const bool is_only_call = (IsA(plan, Result) || IsA(plan, FunctionScan)) && list_length(expressions) == 1 &&
@@ -70,12 +74,16 @@ bool may_read_after_call(Node* node, void* call) {
   return !is_harmless || expression_tree_walker_impl(node, may_read_after_call, call);
 }
 
+/// A function's cursor is visible, and has another text than the client's statement.
+bool is_portal_of_client() {
+  return (is_client_execute && !ActivePortal->visible) ||
+         (debug_query_string != nullptr && strcmp(ActivePortal->sourceText, debug_query_string) == 0);
+}
+
 /// Returns whether no snapshot that this backend has now is used after `call` returns.
 bool are_snapshots_unused_after(Node* call) {
   Plan* plan = find_plan_of_only_call(call);
-  // A function's cursor has another text than the client's statement.
-  if (plan == nullptr || plan->qual != NIL || debug_query_string == nullptr ||
-      strcmp(ActivePortal->sourceText, debug_query_string) != 0 ||
+  if (plan == nullptr || plan->qual != NIL || !is_portal_of_client() ||
       may_read_after_call(reinterpret_cast<Node*>(plan->targetlist), call) ||
       (IsA(plan, FunctionScan) &&
        may_read_after_call(reinterpret_cast<Node*>(castNode(FunctionScan, plan)->functions), call)))
@@ -120,6 +128,7 @@ void start_executor(QueryDesc* query, int flags) {
 void process_utility(PlannedStmt* statement, const char* text, bool is_tree_read_only,
                      ProcessUtilityContext context, ParamListInfo parameters, QueryEnvironment* environment,
                      DestReceiver* destination, QueryCompletion* completion) {
+  is_client_execute = context == PROCESS_UTILITY_TOPLEVEL && IsA(statement->utilityStmt, ExecuteStmt);
   if (PlannedStmtRequiresSnapshot(statement)) refuse_old_snapshot();
   (previous_utility_hook != nullptr ? previous_utility_hook : standard_ProcessUtility)(
       statement, text, is_tree_read_only, context, parameters, environment, destination, completion);

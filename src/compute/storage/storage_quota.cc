@@ -1,18 +1,24 @@
 #include "compute/storage/storage_quota.h"
 
+#include <absl/strings/str_join.h>
+
 #include <algorithm>
 #include <array>
 #include <atomic>
 #include <chrono>
+#include <sstream>
 #include <unordered_set>
 #include <utility>
 
+#include "common/file.h"
 #include "common/units.h"
 #include "compute/log/irreversible_changes.h"
+#include "compute/logical/stored_state.h"
 #include "compute/shared_memory.h"
 #include "compute/spec.h"
 #include "compute/storage/remote_calls.h"
 #include "compute/storage/write_purpose.h"
+#include "wal/replication_files.h"
 // clang-format off
 #include "compute/storage/postgres_storage_api.h"
 // clang-format on
@@ -29,6 +35,9 @@ namespace {
 
 constexpr auto kMaxMeasurementAge = std::chrono::seconds(1);
 constexpr int64_t kBlocksPerMiB = kMiB / BLCKSZ;
+
+/// The blocks that each WritePurpose has added beyond the quota.
+using ExcessBlockCounts = std::array<int64_t, static_cast<size_t>(WritePurpose::kCount)>;
 
 struct Measurement {
   int64_t block_count = 0;
@@ -50,8 +59,8 @@ struct QuotaState {
   slock_t lock;
   /// Its block_count is 0 before the first one.
   Measurement measurement;
-  /// The blocks that each WritePurpose has added beyond the quota.
-  std::array<int64_t, static_cast<size_t>(WritePurpose::kCount)> excess_block_counts;
+  /// The first measurement loads them.
+  ExcessBlockCounts excess_block_counts;
 };
 
 /// The relations that this transaction's maintenance statements have created, to replace others at its
@@ -92,16 +101,34 @@ int64_t estimate_block_count(const Measurement& measurement) {
   return measurement.block_count + state->added_block_count - measurement.added_block_count;
 }
 
+ExcessBlockCounts read_inherited_excess() {
+  std::istringstream content(read_file(wal::kQuotaReservesFile).value_or(""));
+  ExcessBlockCounts block_counts = {};
+  for (int64_t& block_count : block_counts) content >> block_count;
+  return block_counts;
+}
+
+void save_excess(const ExcessBlockCounts& block_counts) {
+  save_quota_reserves_file(absl::StrJoin(block_counts, " "));
+}
+
 Measurement measure_storage(int64_t quota_block_count) {
   Measurement result{.added_block_count = state->added_block_count,
                      .reduction_count = state->reduction_count};
   result.block_count = static_cast<int64_t>(fetch_storage_usage(InvalidOid, InvalidOid).block_count);
   result.time = Clock::now();
   const int64_t total_excess = std::max<int64_t>(estimate_block_count(result) - quota_block_count, 0);
+  const ExcessBlockCounts inherited_counts =
+      get_measurement().block_count == 0 ? read_inherited_excess() : ExcessBlockCounts();
   SpinLockAcquire(&state->lock);
+  const ExcessBlockCounts old_counts =
+      state->measurement.block_count == 0 ? inherited_counts : state->excess_block_counts;
+  ExcessBlockCounts new_counts = old_counts;
+  for (int64_t& excess : new_counts) excess = std::min(excess, total_excess);
   state->measurement = result;
-  for (int64_t& excess : state->excess_block_counts) excess = std::min(excess, total_excess);
+  state->excess_block_counts = new_counts;
   SpinLockRelease(&state->lock);
+  if (new_counts != old_counts) save_excess(new_counts);
   return result;
 }
 
@@ -128,7 +155,9 @@ bool charge_reserve(WritePurpose purpose, int64_t quota_block_count, int64_t new
   int64_t& excess = state->excess_block_counts[static_cast<size_t>(purpose)];
   const bool is_charged = !is_limited || excess + charge <= get_reserve_block_count(quota_block_count);
   if (is_charged) excess += charge;
+  const ExcessBlockCounts new_counts = state->excess_block_counts;
   SpinLockRelease(&state->lock);
+  if (is_charged) save_excess(new_counts);
   return is_charged;
 }
 

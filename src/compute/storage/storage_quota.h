@@ -8,6 +8,7 @@
 // - A refusal rests on the postmaster's limit, and on a measurement that is younger than a second and than
 //   every drop or truncation.
 // - Each exempt WritePurpose has its own reserve beyond the quota, so none can exhaust that of another.
+//   Their use is in the WAL before the pages are, so the next primary inherits it.
 
 #include <cstdint>
 

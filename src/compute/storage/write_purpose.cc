@@ -14,6 +14,7 @@ extern "C" {
 #include "executor/executor.h"
 #include "postmaster/bgworker.h"
 #include "tcop/utility.h"
+#include "utils/fmgrprotos.h"
 }
 
 namespace baton::compute {
@@ -33,6 +34,8 @@ ExecutorFinish_hook_type previous_finish_hook = nullptr;
 /// Empty until a statement's scope differs from that of its process.
 std::optional<StatementScope> current_scope;
 std::optional<WritePurpose> overriding_purpose;
+/// Whether this transaction has run a deletion, whose deferred triggers fire outside of its scope.
+bool has_deleted = false;
 
 bool is_cron_launcher() {
   return MyBgworkerEntry != nullptr &&
@@ -51,6 +54,7 @@ void run_in_scope(StatementScope scope, Function function) {
   const StatementScope outer_scope = get_scope();
   if (outer_scope.is_deleting && scope.purpose != WritePurpose::kMaintenance)
     scope = {WritePurpose::kDeletionEffect, true};
+  has_deleted |= scope.is_deleting;
   if (scope == outer_scope) return function();
   const std::optional<StatementScope> previous_scope = std::exchange(current_scope, scope);
   PG_TRY();
@@ -133,13 +137,22 @@ void init_write_purposes() {
   previous_utility_hook = std::exchange(ProcessUtility_hook, process_utility);
   previous_run_hook = std::exchange(ExecutorRun_hook, run_executor);
   previous_finish_hook = std::exchange(ExecutorFinish_hook, finish_executor);
-  RegisterXactCallback([](XactEvent, void*) { overriding_purpose.reset(); }, nullptr);
+  RegisterXactCallback(
+      [](XactEvent, void*) {
+        overriding_purpose.reset();
+        has_deleted = false;
+      },
+      nullptr);
   RegisterSubXactCallback(
       [](SubXactEvent, SubTransactionId, SubTransactionId, void*) { overriding_purpose.reset(); }, nullptr);
 }
 
 WritePurpose get_write_purpose() {
-  return is_cron_launcher() ? WritePurpose::kJobHistory : overriding_purpose.value_or(get_scope().purpose);
+  if (is_cron_launcher()) return WritePurpose::kJobHistory;
+  const WritePurpose purpose = overriding_purpose.value_or(get_scope().purpose);
+  const bool may_be_deferred_trigger = has_deleted && purpose == WritePurpose::kRows &&
+                                       DatumGetInt32(DirectFunctionCall1(pg_trigger_depth, 0)) > 0;
+  return may_be_deferred_trigger ? WritePurpose::kDeletionEffect : purpose;
 }
 
 void override_write_purpose(std::optional<WritePurpose> purpose) { overriding_purpose = purpose; }

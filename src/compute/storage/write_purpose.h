@@ -8,6 +8,7 @@
 
 namespace baton::compute {
 
+/// wal::kQuotaReservesFile stores a number for each, in this order.
 enum class WritePurpose : uint8_t {
   /// A utility statement that frees no space.
   kDefinition,
@@ -16,7 +17,7 @@ enum class WritePurpose : uint8_t {
   /// VACUUM, CLUSTER, REINDEX, TRUNCATE or DROP, also in a parallel or autovacuum worker.
   kMaintenance,
   kConcurrentReindex,
-  /// A statement that a deletion, TRUNCATE or DROP runs: a trigger or a referential action.
+  /// A statement that a deletion, TRUNCATE or DROP runs, or that a later trigger of its transaction runs.
   kDeletionEffect,
   /// pg_cron's launcher.
   kJobHistory,

@@ -55,6 +55,7 @@ def run_during_paused_replay(cluster, preparation, call, changes):
     "preparation, call",
     [
         ("SELECT", "SELECT baton.wait_for_lsn('{}')"),
+        ("PREPARE wait_for_lsn AS SELECT baton.wait_for_lsn($1) LIMIT 1", "EXECUTE wait_for_lsn('{}')"),
         ("BEGIN; TABLE item", "SELECT * FROM baton.wait_for_lsn('{}')"),
         ("SET default_transaction_isolation = 'repeatable read'", "SELECT baton.wait_for_lsn('{}')::text"),
     ],
@@ -69,6 +70,7 @@ def test_wait_passes_the_removal_of_rows_that_its_snapshot_sees(replicated_clust
     [
         ("BEGIN; DECLARE items CURSOR FOR TABLE item", "SELECT baton.wait_for_lsn('{}')"),
         ("SELECT", "SELECT baton.wait_for_lsn('{}')::text || (TABLE item)"),
+        ("PREPARE wait_for_lsn AS SELECT wait_in_cursor($1)", "EXECUTE wait_for_lsn('{}')"),
         ("SELECT", "SELECT wait_in_cursor('{}') /* wait_for_lsn */"),
     ],
 )

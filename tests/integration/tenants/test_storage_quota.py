@@ -166,8 +166,25 @@ def test_triggers_of_a_deletion_have_their_own_reserve(create_tenant):
     )
     assert tenant.get_value("SELECT count(*) FROM parcel WHERE route IS NULL") == 15000
     tenant.expect_refusal("DELETE FROM probe")
+    tenant.cluster.swap("limited")
+    tenant.expect_refusal("DELETE FROM probe")
     assert tenant.get_size_mib() <= QUOTA_MIB + RESERVE_MIB + 1
     tenant.execute("TRUNCATE probe", "VACUUM FULL audit")
+
+
+def test_deferred_trigger_of_a_deletion_uses_the_reserve(create_tenant):
+    tenant = create_tenant()
+    tenant.execute(
+        "CREATE TABLE item AS SELECT 1 AS id; CREATE TABLE audit (payload text)",
+        "CREATE FUNCTION write_audit() RETURNS trigger LANGUAGE plpgsql "
+        f"AS $$BEGIN {INSERT_MIB.format('audit', 1)}; RETURN NULL; END$$",
+        "CREATE CONSTRAINT TRIGGER audit AFTER INSERT OR DELETE ON item INITIALLY DEFERRED "
+        "FOR EACH ROW EXECUTE FUNCTION write_audit()",
+    )
+    tenant.fill_quota()
+
+    tenant.execute("DELETE FROM item")
+    tenant.expect_refusal("INSERT INTO item VALUES (2)")
 
 
 def test_vacuumed_pages_of_an_indexed_table_are_reused(create_tenant):
