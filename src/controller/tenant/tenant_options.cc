@@ -23,6 +23,8 @@ constexpr uint64_t kMinStorageQuotaBytes = 64 * kMiB;
 constexpr uint64_t kMaxStorageQuotaBytes = INT32_MAX * kMiB;
 /// What a memory limit must leave to the processes, beside shared memory.
 constexpr uint64_t kMinPrivateMemoryBytes = 128 * kMiB;
+/// A start initializes about 1 GiB of lock and process tables per second, and fails after 10 s.
+constexpr uint64_t kMaxTableMemoryBytes = 4 * kGiB;
 constexpr size_t kPasswordBytes = 16;
 constexpr Duration kTrialTimeout = 5s;
 
@@ -56,6 +58,26 @@ Status apply_settings(const proto::TenantOptions& options, proto::TenantRecord& 
   return check_range("setting_count", tenant.settings().size(), 0, kMaxSettingCount);
 }
 
+/// Returns the shared memory that every start must initialize, or 0 if PostgreSQL rejects the settings.
+uint64_t measure_table_memory_bytes(Cluster& cluster, proto::TenantRecord tenant) {
+  (*tenant.mutable_settings())["shared_buffers"] = "16MB";
+  tenant.mutable_settings()->erase("min_dynamic_shared_memory");
+  return cluster.validator.validate_settings(tenant, tenant).value_or(0);
+}
+
+Status check_table_memory(Cluster& cluster, const proto::TenantRecord& tenant,
+                          const proto::TenantRecord& previous) {
+  const uint64_t size_bytes = measure_table_memory_bytes(cluster, tenant);
+  // Releases before 0.2.1 accepted more.
+  if (size_bytes <= kMaxTableMemoryBytes || size_bytes <= measure_table_memory_bytes(cluster, previous))
+    return OkStatus();
+  return make_error(
+      StatusCode::kInvalidArgument,
+      "the settings need {} MiB of shared memory beside shared_buffers, but a start can initialize only "
+      "{} MiB in time; lower max_connections, max_locks_per_transaction or a similar capacity",
+      size_bytes / kMiB, kMaxTableMemoryBytes / kMiB);
+}
+
 Status check_settings_locally(Cluster& cluster, const proto::TenantRecord& tenant,
                               const proto::TenantRecord& previous) {
   ASSIGN_OR_RETURN(const uint64_t shared_memory_bytes, cluster.validator.validate_settings(tenant, previous));
@@ -66,6 +88,8 @@ Status check_settings_locally(Cluster& cluster, const proto::TenantRecord& tenan
         "the settings need {} MiB of shared and {} MiB of private memory, but the memory limit is {} MiB",
         shared_memory_bytes / kMiB, kMinPrivateMemoryBytes / kMiB, tenant.memory_limit_bytes() / kMiB);
   }
+  if (shared_memory_bytes > kMaxTableMemoryBytes)
+    RETURN_IF_ERROR(check_table_memory(cluster, tenant, previous));
   // The default was chosen to fit the agents.
   if (!tenant.settings().contains("shared_buffers")) return OkStatus();
   for (const std::string& agent_id : tenant.agents()) {

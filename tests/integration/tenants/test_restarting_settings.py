@@ -1,4 +1,6 @@
-"""`tenant set` applies the parameters that PostgreSQL neither reloads nor reports as needing a restart."""
+"""`tenant set` applies the parameters that need a new compute, or refuses them."""
+
+import pytest
 
 
 def test_pooled_backends_get_a_parameter_of_the_backend_context(shared_cluster):
@@ -22,3 +24,10 @@ def test_replica_gets_lowered_limits(shared_cluster):
     for name, value in (("max_connections", "50"), ("max_locks_per_transaction", "32")):
         cluster.run("tenant", "set", "lowered", f"{name}={value}")
         assert cluster.query(f"SHOW {name}", name="lowered", replica=True) == [(value,)]
+
+
+@pytest.mark.parametrize("setting", ["max_connections=200000", "max_locks_per_transaction=100000"])
+def test_capacity_that_no_start_could_initialize_is_refused(shared_cluster, setting):
+    result = shared_cluster.run("tenant", "set", "main", setting, check=False)
+    assert result.returncode == 1 and "shared memory beside shared_buffers" in result.stderr
+    assert setting.split("=")[0] not in shared_cluster.run("tenant", "show", "main", "--json").stdout
