@@ -72,12 +72,13 @@ Task<> store_sizes(Cluster* cluster, uint64_t round) {
 
 }  // namespace
 
-Task<StatusOr<uint64_t>> fetch_tenant_size_bytes(Cluster* cluster, catalog::TenantPtr tenant) {
+Task<StatusOr<uint64_t>> fetch_tenant_size_bytes(Cluster* cluster, catalog::TenantPtr tenant, Lsn min_lsn) {
+  min_lsn = std::max(min_lsn, Lsn(tenant->start_lsn()));
   proto::GetDatabaseSizeRequest request;
   request.set_timeline(tenant->timeline());
   request.mutable_shard()->set_count(tenant->shards_size());
-  request.mutable_position()->set_request_lsn(tenant->start_lsn());
-  request.mutable_position()->set_not_modified_since(tenant->start_lsn());
+  request.mutable_position()->set_request_lsn(min_lsn.value);
+  request.mutable_position()->set_not_modified_since(min_lsn.value);
   const std::string& owner_id = tenant->shards(0).pageservers(0);
   if (!cluster->is_live(owner_id))
     co_return make_error(StatusCode::kUnavailable, "{} is unreachable", owner_id);

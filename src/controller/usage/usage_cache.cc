@@ -27,6 +27,20 @@ void UsageCache::carry_sizes_over(const proto::TenantRecord& tenant, int64_t tim
   merge_sample(previous.retained(), *updated.mutable_retained());
 }
 
+void UsageCache::end_sizes(Size size, const std::set<uint64_t>& tenant_ids, int64_t time_us) {
+  const auto hour = hours_.find(get_hour(time_us));
+  if (hour == hours_.end()) return;
+  for (auto& [tenant_id, usage] : *hour->second.mutable_tenants()) {
+    const bool is_current = size == Size::kCurrent;
+    if (tenant_ids.contains(tenant_id) || (is_current ? usage.current() : usage.retained()).size_bytes() == 0)
+      continue;
+    proto::SizeSample& sample = is_current ? *usage.mutable_current() : *usage.mutable_retained();
+    const int64_t previous_time_us = sample.time_us();
+    sample.Clear();
+    sample.set_time_us(std::max(time_us, previous_time_us + 1));
+  }
+}
+
 UsageHours UsageCache::select_uploads(int64_t current_hour, bool is_leader) const {
   UsageHours uploads;
   for (const auto& entry : hours_) {

@@ -16,6 +16,7 @@ constexpr int kUploadsPerListing = 12;
 constexpr Duration kRequestTimeout = 2s;
 /// A size that was measured this soon after a write may precede the write's ingest.
 constexpr std::chrono::microseconds kIngestDelay = 5s;
+constexpr Duration kCommitLsnTimeout = 500ms;
 constexpr Duration kLastCollectionTimeout = 300ms;
 constexpr Duration kLastUploadTimeout = 1s;
 constexpr size_t kMaxConcurrentMeasurementCount = 8;
@@ -202,6 +203,15 @@ void UsageCollector::carry_sizes_over() {
   const int64_t time_us = get_unix_time_us();
   for (const catalog::TenantPtr& tenant : cluster_.node.catalog->list_tenants())
     cache_.carry_sizes_over(*tenant, time_us);
+  if (cluster_.node.catalog->is_current())
+    cache_.end_sizes(UsageCache::Size::kCurrent, list_tenant_ids(), time_us);
+}
+
+std::set<uint64_t> UsageCollector::list_tenant_ids() const {
+  std::set<uint64_t> tenant_ids;
+  for (const catalog::TenantPtr& tenant : cluster_.node.catalog->list_tenants())
+    tenant_ids.insert(catalog::get_tenant_id(*tenant).value);
+  return tenant_ids;
 }
 
 Task<Status> UsageCollector::load_stored_hours() {
@@ -220,10 +230,18 @@ Task<Status> UsageCollector::load_stored_hours() {
 Task<Status> UsageCollector::measure_all_sizes() {
   Status status;
   for (const catalog::TenantPtr& tenant : cluster_.node.catalog->list_tenants()) {
-    if (is_current_size_due(*tenant)) status.Update(co_await measure_current_size(tenant));
+    // The agents' reports of writes do not outlast a restart.
+    const Lsn commit_lsn = co_await fetch_commit_lsn(tenant);
+    if (is_current_size_due(*tenant) || commit_lsn > Lsn(get_current_usage(*tenant).current().commit_lsn()))
+      status.Update(co_await measure_current_size(tenant, commit_lsn));
     if (is_retained_size_due(*tenant)) CO_RETURN_IF_ERROR(co_await measure_retained_size(tenant));
   }
+  std::set<uint64_t> retained_ids = list_tenant_ids();
   CO_ASSIGN_OR_RETURN(const auto deleted_tenants, co_await list_deleted_tenants(&cluster_));
+  retained_ids.merge(list_tenant_ids());
+  for (const DeletedTenant& tenant : deleted_tenants)
+    retained_ids.insert(catalog::get_tenant_id(tenant.record).value);
+  cache_.end_sizes(UsageCache::Size::kRetained, retained_ids, get_unix_time_us());
   for (const DeletedTenant& tenant : deleted_tenants) {
     if (is_retained_size_due(tenant.record))
       CO_RETURN_IF_ERROR(co_await measure_retained_size(std::make_shared<TenantRecord>(tenant.record)));
@@ -241,9 +259,24 @@ Task<Status> UsageCollector::upload_hours(bool includes_open_hours) {
   co_return OkStatus();
 }
 
-Task<Status> UsageCollector::measure_current_size(catalog::TenantPtr tenant) {
-  CO_ASSIGN_OR_RETURN(const uint64_t size_bytes, co_await fetch_tenant_size_bytes(&cluster_, tenant));
-  *cache_.update_usage(*tenant, get_unix_time_us()).mutable_current() = make_sample(*tenant, size_bytes);
+Task<Lsn> UsageCollector::fetch_commit_lsn(catalog::TenantPtr tenant) {
+  Lsn commit_lsn;
+  if (tenant->state() != TenantRecord::ACTIVE ||
+      !consensus::has_quorum(tenant->keepers(), std::bind_front(&Cluster::is_live, &cluster_)))
+    co_return commit_lsn;
+  if (const auto view = co_await cluster_.read_quorum_view(*tenant, kCommitLsnTimeout); view.ok()) {
+    for (const auto& [keeper_id, state] : view->get_states())
+      commit_lsn = std::max(commit_lsn, Lsn(state.commit_lsn()));
+  }
+  co_return commit_lsn;
+}
+
+Task<Status> UsageCollector::measure_current_size(catalog::TenantPtr tenant, Lsn commit_lsn) {
+  CO_ASSIGN_OR_RETURN(const uint64_t size_bytes,
+                      co_await fetch_tenant_size_bytes(&cluster_, tenant, commit_lsn));
+  proto::SizeSample sample = make_sample(*tenant, size_bytes);
+  sample.set_commit_lsn(commit_lsn.value);
+  *cache_.update_usage(*tenant, get_unix_time_us()).mutable_current() = sample;
   if (!is_current_size_due(*tenant)) write_times_us_.erase(catalog::get_tenant_id(*tenant).value);
   co_return OkStatus();
 }
@@ -278,9 +311,10 @@ bool UsageCollector::is_current_size_due(const TenantRecord& tenant) const {
 }
 
 bool UsageCollector::is_retained_size_due(const TenantRecord& tenant) const {
-  const auto age = (get_unix_time_us() - get_current_usage(tenant).retained().time_us()) * 1us;
+  const proto::SizeSample& sample = get_current_usage(tenant).retained();
+  const auto age = (get_unix_time_us() - sample.time_us()) * 1us;
   return cluster_.node.object_store && tenant.state() != TenantRecord::CREATING &&
-         age >= kUploadsPerListing * upload_interval_;
+         (age >= kUploadsPerListing * upload_interval_ || sample.timeline() == 0);
 }
 
 }  // namespace baton::controller

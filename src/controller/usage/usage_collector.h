@@ -39,15 +39,20 @@ class UsageCollector {
   Task<> upload_all_hours();
   Task<> collect_counters();
   Task<Status> copy_counters(std::string agent_id);
-  /// A size stays valid in the next hour, unless its tenant has been deleted.
+  /// A size stays valid in the next hour, unless its tenant has been deleted. Then its current size becomes
+  /// 0.
   void carry_sizes_over();
   Task<Status> load_stored_hours();
   Task<Status> measure_all_sizes();
   Task<Status> upload_hours(bool includes_open_hours);
-  Task<Status> measure_current_size(catalog::TenantPtr tenant);
+  /// Returns the commit position of `tenant`, or 0 if that is unknown.
+  Task<Lsn> fetch_commit_lsn(catalog::TenantPtr tenant);
+  /// The sample includes the WAL up to `commit_lsn`.
+  Task<Status> measure_current_size(catalog::TenantPtr tenant, Lsn commit_lsn = Lsn());
   Task<Status> measure_retained_size(catalog::TenantPtr tenant);
   void report_quota_usage(const proto::TenantRecord& tenant, uint64_t size_bytes);
 
+  [[nodiscard]] std::set<uint64_t> list_tenant_ids() const;
   [[nodiscard]] bool is_current_size_due(const proto::TenantRecord& tenant) const;
   [[nodiscard]] bool is_retained_size_due(const proto::TenantRecord& tenant) const;
 

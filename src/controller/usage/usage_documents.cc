@@ -2,7 +2,6 @@
 
 #include <cmath>
 
-#include "controller/tenant/tenant_options.h"
 #include "controller/usage/usage_collector.h"
 #include "node/http_endpoint.h"
 
@@ -34,14 +33,16 @@ Task<Json> make_console_document(Cluster* cluster, catalog::TenantPtr tenant) {
 
 void UsageTotal::add_tenant(const proto::TenantUsage& usage) {
   add_compute_usage(sum_compute_usage(usage), computes);
-  current_bytes += usage.current().size_bytes();
-  retained_bytes += usage.retained().size_bytes();
+  if (usage.current().time_us() != 0)
+    current_bytes = current_bytes.value_or(0) + usage.current().size_bytes();
+  if (usage.retained().time_us() != 0)
+    retained_bytes = retained_bytes.value_or(0) + usage.retained().size_bytes();
 }
 
 void UsageTotal::add_hour(const UsageTotal& later) {
   add_compute_usage(later.computes, computes);
-  if (later.current_bytes != 0) current_bytes = later.current_bytes;
-  if (later.retained_bytes != 0) retained_bytes = later.retained_bytes;
+  if (later.current_bytes) current_bytes = later.current_bytes;
+  if (later.retained_bytes) retained_bytes = later.retained_bytes;
 }
 
 Json UsageTotal::describe_usage() const {
@@ -49,8 +50,8 @@ Json UsageTotal::describe_usage() const {
           {"cpu_seconds", round_decimal(computes.cpu_seconds(), 2)},
           {"memory_gib_hours", round_decimal(computes.memory_byte_seconds() / kGiB / to_seconds(1h), 4)},
           {"wal_bytes", computes.wal_bytes()},
-          {"current_bytes", current_bytes == 0 ? Json() : Json(current_bytes)},
-          {"retained_bytes", retained_bytes == 0 ? Json() : Json(retained_bytes)}};
+          {"current_bytes", current_bytes ? Json(*current_bytes) : Json()},
+          {"retained_bytes", retained_bytes ? Json(*retained_bytes) : Json()}};
 }
 
 Task<Json> fetch_statement_costs(Cluster* cluster, proto::TenantRecord tenant, size_t max_count) {
@@ -62,8 +63,11 @@ Task<Json> fetch_statement_costs(Cluster* cluster, proto::TenantRecord tenant, s
   request.set_timeline(tenant.timeline());
   std::map<std::string, Cost> costs_by_text;
   double total_seconds = 0;
-  for (const auto& list : co_await cluster->call_live_nodes<proto::StatementCostList>(
-           list_agents(tenant), request, kAgentTimeout)) {
+  NodeIds agent_ids;
+  for (const catalog::NodePtr& agent : cluster->node.catalog->list_nodes(kAgent))
+    agent_ids.push_back(agent->node().id());
+  for (const auto& list :
+       co_await cluster->call_live_nodes<proto::StatementCostList>(agent_ids, request, kAgentTimeout)) {
     if (!list.ok()) continue;
     for (const proto::StatementCostList::Statement& statement : list->statements()) {
       Cost& cost = costs_by_text[statement.text()];

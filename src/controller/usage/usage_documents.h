@@ -8,7 +8,7 @@
 /// Usage and statement costs as JSON, for the API and the console.
 namespace baton::controller {
 
-/// A size is 0 if it has not been measured.
+/// A size is absent if it has not been measured.
 struct UsageTotal {
   void add_tenant(const proto::TenantUsage& usage);
   /// Adds the counters. The sizes of `later` replace the earlier ones.
@@ -16,11 +16,11 @@ struct UsageTotal {
   [[nodiscard]] nlohmann::ordered_json describe_usage() const;
 
   proto::ComputeUsage computes;
-  uint64_t current_bytes = 0;
-  uint64_t retained_bytes = 0;
+  std::optional<uint64_t> current_bytes;
+  std::optional<uint64_t> retained_bytes;
 };
 
-/// Returns the statements that have run longest on the tenant's reachable agents.
+/// Returns the statements that have run longest on the reachable agents, which include former candidates.
 Task<nlohmann::ordered_json> fetch_statement_costs(Cluster* cluster, proto::TenantRecord tenant,
                                                    size_t max_count);
 

@@ -2,6 +2,7 @@
 
 import json
 
+from support.control_plane import make_s3_client
 from support.processes import kill_tree
 from support.waiting import wait_until
 
@@ -11,7 +12,7 @@ INSERT_ROWS = "INSERT INTO item SELECT repeat('x', 1000) FROM generate_series(1,
 
 def get_usage(cluster, *flags):
     rows = json.loads(cluster.run("usage", "--json", *flags).stdout)
-    return {name: sum(row[name] or 0 for row in rows) for name in ("wal_bytes", "current_bytes")}
+    return {name: sum(row[name] or 0 for row in rows) for name in ("wal_bytes", "current_bytes", "retained_bytes")}
 
 
 def test_wal_before_a_crash_is_counted_once(shared_cluster):
@@ -28,3 +29,57 @@ def test_wal_before_a_crash_is_counted_once(shared_cluster):
 
     wait_until(lambda: get_usage(cluster, "--tenant=crashing")["wal_bytes"] > written_bytes - MIB, "all WAL")
     assert get_usage(cluster, "--tenant=crashing")["wal_bytes"] < written_bytes + MIB
+
+
+def test_size_includes_writes_that_no_agent_has_reported(new_cluster):
+    def is_stored(name):
+        objects = client.list_objects_v2(Bucket="baton", Prefix="usage.").get("Contents", [])
+        return any(name in client.get_object(Bucket="baton", Key=entry["Key"])["Body"].read() for entry in objects)
+
+    cluster = new_cluster
+    cluster.start(node_options={"controller.usage_upload_interval": "1s"})
+    client = make_s3_client(cluster)
+    cluster.query("CREATE TABLE item (payload text)")
+    cluster.run("tenant", "set", "main", "--suspend-after=1s")
+    cluster.create_tenant("marker", "--no-start")
+    wait_until(lambda: is_stored(b"marker"), "an upload")
+    initial_bytes = get_usage(cluster, "--tenant=main")["current_bytes"]
+    cluster.stop_node("controller-1")
+    cluster.query(INSERT_ROWS.format(10000))
+    wait_until(lambda: cluster.get_tenant()["primary"] is None, "the suspension")
+    for agent in cluster.list_nodes("agent"):
+        cluster.stop_node(agent["id"])
+        cluster.start_node(agent["id"])
+    cluster.start_node("controller-1")
+    # A request for usage would measure the size before the controller has loaded the stored one.
+    cluster.wait_until_up("controller-1")
+    cluster.create_tenant("later", "--no-start")
+    wait_until(lambda: is_stored(b"later"), "an upload after the restart")
+
+    wait_until(lambda: get_usage(cluster, "--tenant=main")["current_bytes"] > initial_bytes + 9 * MIB, "the new size")
+
+
+def test_sizes_of_a_project_omit_its_purged_tenants(new_cluster):
+    def get_sizes(*flags):
+        usage = get_usage(cluster, *flags)
+        return usage["current_bytes"], usage["retained_bytes"]
+
+    cluster = new_cluster
+    cluster.start(node_options={"controller.usage_upload_interval": "1s"})
+    for name in ("kept", "purged"):
+        cluster.create_tenant(name, "--no-start", "--project=shop")
+        wait_until(lambda: get_usage(cluster, f"--tenant={name}")["current_bytes"], "the tenant's size")
+    cluster.run("tenant", "delete", "purged", "--purge")
+
+    wait_until(lambda: get_sizes("--by-project", "--project=shop") == get_sizes("--tenant=kept"), "one tenant's sizes")
+
+
+def test_statements_of_a_former_candidate_are_listed(new_cluster):
+    def is_listed():
+        return "pg_sleep" in cluster.run("tenant", "queries", "main").stdout
+
+    cluster = new_cluster
+    cluster.start("--agents=4")
+    wait_until(lambda: cluster.query("SELECT pg_sleep(1)") and is_listed(), "a sample of the statement")
+    cluster.run("node", "drain", cluster.get_tenant()["primary"]["agent"])
+    assert is_listed()
