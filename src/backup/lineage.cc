@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <set>
 
+#include "common/cluster_time.h"
+
 namespace baton::backup {
 namespace {
 
@@ -17,7 +19,7 @@ int64_t get_end_time_us(const TenantRecord& record) {
 }  // namespace
 
 bool is_being_adopted(const TenantRecord& record) {
-  return record.history_end().time_us() > get_unix_time_us() + kMaxClockOffset.count();
+  return record.history_end().time_us() > get_cluster_time_us() + kMaxClockOffset.count();
 }
 
 Status check_is_not_being_adopted(const TenantRecord& record) {

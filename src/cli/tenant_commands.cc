@@ -183,7 +183,15 @@ StatusOr<Json> encode_options(const proto::TenantOptions& options) {
   if (!proto::TenantOptions().ParseFromString(options.SerializeAsString()) ||
       !google::protobuf::util::MessageToJsonString(options, &text, format).ok())
     return absl::InvalidArgumentError("an option or a parameter is not valid UTF-8");
-  return Json::parse(text);
+  Json arguments = Json::parse(text);
+  // The controller adds the duration to the cluster's time, so that this machine's clock does not matter.
+  const int64_t seconds =
+      std::chrono::ceil<std::chrono::seconds>((options.expires_at_us() - get_unix_time_us()) * 1us).count();
+  if (options.expires_at_us() != 0 && seconds <= UINT32_MAX) {
+    arguments.erase("expires_at_us");
+    arguments["expires_in_seconds"] = std::max<int64_t>(seconds, 1);
+  }
+  return arguments;
 }
 
 /// With a cluster directory, the existing tenants need no controller.

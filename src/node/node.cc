@@ -60,6 +60,7 @@ void add_common_handlers(Node& node, const Service& service) {
     status.set_id(node.get_id());
     status.set_role(node.record.role());
     status.set_pid(getpid());
+    status.set_time_us(get_unix_time_us());
     status.set_data_directory(node.data_directory);
     status.set_is_recovering(service.is_recovering());
     status.set_health_error(std::string(service.check_health().message()));

@@ -8,6 +8,7 @@
 #include "controller/api/handlers.h"
 #include "controller/operation/audit_entry.h"
 #include "controller/operation/executor.h"
+#include "controller/tenant/retention_clock.h"
 
 namespace baton::controller::api {
 namespace {
@@ -107,7 +108,7 @@ Status move_entries_to_object_storage(const node::Node& node) {
   ASSIGN_OR_RETURN(RecentEntries recent, read_recent_entries(node));
   proto::AuditEntryList list;
   for (const auto& [cursor, entry] : recent.entries) {
-    if (!entry.is_unfinished() || get_unix_time_us() - entry.time_us() > kUnfinishedUploadDelay.count())
+    if (!entry.is_unfinished() || get_earliest_time_us() - entry.time_us() > kUnfinishedUploadDelay.count())
       *list.add_entries() = entry;
   }
   if (list.entries().empty()) return OkStatus();
@@ -132,7 +133,7 @@ Status remove_old_operations(catalog::EtcdClient& etcd) {
     proto::Operation operation;
     RETURN_IF_ERROR(add_context(decode_stored_message(entry.value, operation), entry.key));
     if (operation.step() == proto::Operation::DONE &&
-        get_unix_time_us() - operation.updated_at_us() > kOperationRetention.count())
+        get_earliest_time_us() - operation.updated_at_us() > kOperationRetention.count())
       writes.push_back({.key = entry.key, .expected_revision = entry.revision});
   }
   return remove_keys(etcd, std::move(writes));
@@ -173,8 +174,9 @@ StatusOr<proto::AuditEntryList> read_object(object_store::ObjectStore* store, co
 StatusOr<Json> read_page(const Call& call) {
   const node::Node& node = call.cluster->node;
   const proto::ApiArguments& arguments = call.arguments;
-  const int64_t start_time_us =
-      arguments.has_since_seconds() ? get_unix_time_us() - int64_t{arguments.since_seconds()} * 1'000'000 : 0;
+  const int64_t start_time_us = arguments.has_since_seconds()
+                                    ? get_cluster_time_us() - int64_t{arguments.since_seconds()} * 1'000'000
+                                    : 0;
   const std::string start_cursor =
       std::max(arguments.after(), fmt::format("{:016x}", std::max<int64_t>(start_time_us, 0)));
   // By cursor, since an entry can be in several objects and in etcd.

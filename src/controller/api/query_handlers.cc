@@ -84,7 +84,8 @@ Task<StatusOr<Json>> list_deleted_tenants(Call* call) {
     const int64_t time_us = record.history_end().time_us();
     const uint64_t retention_seconds = std::max(record.retention_seconds(), record.min_retention_seconds());
     const int64_t end_time_us =
-        std::max(time_us + static_cast<int64_t>(retention_seconds) * 1'000'000, record.retained_until_us());
+        std::max(get_retention_start_us(record) + static_cast<int64_t>(retention_seconds) * 1'000'000,
+                 record.retained_until_us());
     items[fmt::format("{:016x}-{}", time_us, catalog::get_tenant_id(record))] = {
         {"name", record.name()},
         {"id", to_string(catalog::get_tenant_id(record))},

@@ -2,6 +2,7 @@
 #include <absl/strings/str_split.h>
 #include <google/protobuf/util/json_util.h>
 
+#include "common/cluster_time.h"
 #include "controller/api/route.h"
 #include "http/url.h"
 
@@ -77,7 +78,7 @@ void remove_repeated_resets(proto::TenantOptions& options) {
 }
 
 Status resolve_expiry(Call& call) {
-  const int64_t now_us = get_unix_time_us();
+  const int64_t now_us = get_cluster_time_us();
   // Such a value has another unit. A repeated request can have a time that has just passed.
   if (const int64_t time_us = call.options.expires_at_us(); time_us != 0 && time_us < now_us - 24h / 1us)
     return make_error(StatusCode::kInvalidArgument, "expires_at_us={} is over a day in the past", time_us);

@@ -4,6 +4,7 @@
 
 #include <boost/asio/use_future.hpp>
 
+#include "common/cluster_time.h"
 #include "common/crypto.h"
 #include "controller/api/audit_log.h"
 #include "controller/api/stall_monitor.h"
@@ -175,7 +176,7 @@ class Server {
                                              const Status& status) const {
     proto::AuditEntry entry;
     entry.set_id(generate_random_id());
-    entry.set_time_us(get_unix_time_us());
+    entry.set_time_us(get_cluster_time_us());
     *entry.mutable_actor() = call.actor;
     entry.set_action(
         fmt::format("{} {}{}", route.method, route.path, call.arguments.admin() ? "?admin=true" : ""));

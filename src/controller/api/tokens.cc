@@ -2,6 +2,7 @@
 
 #include "catalog/token_key.h"
 #include "cluster_status/tenant_record.h"
+#include "common/cluster_time.h"
 #include "common/crypto.h"
 #include "controller/api/handlers.h"
 
@@ -89,7 +90,7 @@ Task<Status> authenticate_token(Call* call, std::string text) {
   const std::optional<ApiToken>& token = stored->record;
   if (!token || !is_equal_in_constant_time(token->hash(), compute_sha256(text)) ||
       !is_current(*cluster, *token) ||
-      (token->expires_at_us() != 0 && token->expires_at_us() <= get_unix_time_us()))
+      (token->expires_at_us() != 0 && token->expires_at_us() <= get_cluster_time_us()))
     co_return refusal;
   call->token = *token;
   call->token_revision = stored->revision;
@@ -116,7 +117,7 @@ Task<StatusOr<Json>> create_token(Call* call) {
   token.set_name(call->subject);
   token.set_hash(compute_sha256(text));
   *token.mutable_actions() = arguments.allow();
-  token.set_created_at_us(get_unix_time_us());
+  token.set_created_at_us(get_cluster_time_us());
   token.set_expires_at_us(call->options.expires_at_us());
   // No token outlives the expiry of its creator.
   if (const int64_t limit_us = call->token.expires_at_us(); limit_us != 0)

@@ -7,6 +7,7 @@
 #include "backup/verification.h"
 #include "catalog/extensions.h"
 #include "catalog/timeline_records.h"
+#include "common/cluster_time.h"
 #include "common/crypto.h"
 #include "common/lost_data.h"
 #include "controller/backup/concurrency.h"
@@ -286,7 +287,7 @@ class Restoration {
         is_last_timeline(record) ? kAdoptionPeriod
                                  : std::clamp(std::chrono::seconds(record.retention_seconds()),
                                               kFormerAdoptionPeriod, kAdoptionPeriod);
-    end.set_time_us(get_unix_time_us() + period.count());
+    end.set_time_us(get_cluster_time_us() + period.count());
     // The random part separates two recoveries from one backup.
     if (may_lack_commits && !adoption->is_continued)
       end.set_lost_xid_range_count(kLostXidCycleCount * kXidRangesPerCycle +
@@ -338,7 +339,7 @@ class Restoration {
     request.set_is_undeletion(true);
     request.set_deleted_tenant_id(get_tenant_id(adoption->record).value);
     // A past expiry would delete the tenant at once.
-    if (adoption->record.expires_at_us() > get_unix_time_us())
+    if (adoption->record.expires_at_us() > get_cluster_time_us())
       request.mutable_options()->set_expires_at_us(adoption->record.expires_at_us());
     request.set_restored_timeline(adoption->record.timeline());
     CO_ASSIGN_OR_RETURN(const TenantRecord tenant, co_await create_tenant(&cluster_, request));
@@ -388,8 +389,8 @@ class Restoration {
         co_await modify_deletion(&cluster_, record, [&](std::optional<proto::Deletion>& current) {
           if (!current || !is_being_adopted(current->tenant())) return absl::AlreadyExistsError("");
           current->mutable_tenant()->mutable_history_end()->set_time_us(
-              record.has_history_end() ? std::min(record.history_end().time_us(), get_unix_time_us())
-                                       : get_unix_time_us());
+              record.has_history_end() ? std::min(record.history_end().time_us(), get_cluster_time_us())
+                                       : get_cluster_time_us());
           return OkStatus();
         });
     co_return absl::IsAlreadyExists(result.status()) ? OkStatus() : result.status();

@@ -2,6 +2,7 @@
 
 #include "backup/index.h"
 #include "controller/tenant/deletion_records.h"
+#include "controller/tenant/retention_clock.h"
 #include "controller/tenant/timeline_archival.h"
 
 namespace baton::controller {
@@ -45,7 +46,7 @@ Task<StatusOr<backup::Records>> hold_tenants(Cluster* cluster, std::vector<std::
 
 Task<Status> hold_history(Cluster* cluster, TenantRecord record) {
   const auto set_hold = [](TenantRecord& current) {
-    current.set_retained_until_us(get_unix_time_us() + kHoldPeriod.count());
+    current.set_retained_until_us(get_latest_time_us() + kHoldPeriod.count());
     return OkStatus();
   };
   if (!record.has_history_end())

@@ -5,6 +5,7 @@
 #include "common/crypto.h"
 #include "controller/operation/executor.h"
 #include "controller/tenant/retention.h"
+#include "controller/tenant/retention_clock.h"
 
 namespace baton::controller {
 namespace {
@@ -21,9 +22,9 @@ Task<> reconcile_operations(Cluster* cluster, const LeaderElection* election) {
     (co_await cluster->operations->resume_operations(election->is_leader())).IgnoreError();
     if (!election->is_leader()) continue;
     std::vector<proto::Operation> operations;
+    const int64_t time_us = cluster->monitor.has_compared_clocks() ? get_earliest_time_us() : 0;
     for (const catalog::TenantPtr& tenant : cluster->node.catalog->list_tenants()) {
-      if (auto operation = derive_operation(*tenant, get_unix_time_us()))
-        operations.push_back(*std::move(operation));
+      if (auto operation = derive_operation(*tenant, time_us)) operations.push_back(*std::move(operation));
     }
     std::ranges::shuffle(operations, random);
     std::vector<Task<StatusOr<proto::Operation>>> submissions;

@@ -90,6 +90,28 @@ Task<> NodeMonitor::probe_node(std::string node_id) {
   }
   observation.start_time = start_time;
   observation.end_time = now;
+  observation.clock_offset.reset();
+  if (status.ok() && status->time_us() != 0)
+    observation.clock_offset = ClockOffset::from_reading(status->time_us(), start_time, now);
+  if (!has_compared_clocks_ || now >= comparison_time_ + kProbeInterval) compare_clocks();
+}
+
+void NodeMonitor::compare_clocks() {
+  std::vector<ClockOffset> offsets;
+  bool has_probed_all = true;
+  for (const auto& [node_id, observation] : observations_) {
+    if (observation.clock_offset) offsets.push_back(*observation.clock_offset);
+    has_probed_all &= observation.start_time != TimePoint();
+  }
+  set_node_clocks(std::move(offsets));
+  comparison_time_ = Clock::now();
+  has_compared_clocks_ |= has_probed_all;
+}
+
+int64_t NodeMonitor::estimate_node_time_us(const std::string& node_id) const {
+  const auto entry = observations_.find(node_id);
+  if (entry == observations_.end() || !entry->second.clock_offset) return get_cluster_time_us();
+  return entry->second.clock_offset->correct_time_us(get_cluster_time_us());
 }
 
 }  // namespace baton::controller

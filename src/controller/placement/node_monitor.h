@@ -4,6 +4,7 @@
 
 #include <string>
 
+#include "common/cluster_time.h"
 #include "node/node.h"
 
 namespace baton::controller {
@@ -35,12 +36,18 @@ class NodeMonitor {
   /// Calls check_liveness for every node that counts as down.
   Task<> recheck_down_nodes();
 
+  /// Returns the present time on the clock of `node_id`, or the cluster's if that is unknown.
+  [[nodiscard]] int64_t estimate_node_time_us(const std::string& node_id) const;
+  /// Whether get_cluster_time_us reflects a probe of every node that was registered at the start.
+  [[nodiscard]] bool has_compared_clocks() const { return has_compared_clocks_; }
+
  private:
   struct Observation {
     NodeHealth health;
     /// When the probe that `health` reflects was sent, and when it ended.
     TimePoint start_time{};
     TimePoint end_time = Clock::now();
+    std::optional<ClockOffset> clock_offset;
 
     [[nodiscard]] bool is_silent() const;
   };
@@ -48,8 +55,11 @@ class NodeMonitor {
   Task<> probe_periodically(std::string node_id);
   Task<> probe_node(std::string node_id);
   Task<> probe_disk(std::string node_id);
+  void compare_clocks();
 
   node::Node& node_;
+  TimePoint comparison_time_;
+  bool has_compared_clocks_ = false;
   absl::flat_hash_map<std::string, Observation> observations_;
 };
 

@@ -7,6 +7,7 @@
 #include "controller/placement/placement.h"
 #include "controller/recovery/catalog_backup.h"
 #include "controller/tenant/deletion_records.h"
+#include "controller/tenant/retention_clock.h"
 #include "controller/tenant/tenant_creation.h"
 #include "controller/tenant/tenant_options.h"
 #include "node/catalog_peers.h"
@@ -15,6 +16,11 @@ namespace baton::controller {
 namespace {
 
 using proto::TenantRecord;
+
+void end_history_now(TenantRecord& tenant) {
+  tenant.mutable_history_end()->set_time_us(get_cluster_time_us());
+  tenant.mutable_history_end()->set_retention_start_us(get_latest_time_us());
+}
 
 constexpr Duration kRequestTimeout = 5s;
 /// Each restoration starts owner epochs at a multiple of 2^32, above any that the lost catalog had.
@@ -147,7 +153,7 @@ class Restoration {
       if (former_timelines.contains(tenant.timeline()) || tenant.state() == TenantRecord::DELETING) {
         if (former_timelines.contains(tenant.timeline())) {
           tenant.set_state(TenantRecord::ACTIVE);
-          tenant.mutable_history_end()->set_time_us(get_unix_time_us());
+          end_history_now(tenant);
         }
         if (tenant.has_abandoned_record()) *copy_.add_deletions() = make_deletion(tenant.abandoned_record());
         *copy_.add_deletions() = make_deletion(tenant);
@@ -368,7 +374,7 @@ class Restoration {
 
   void retain_as_deleted(TenantRecord& tenant) {
     tenant.set_state(TenantRecord::DELETING);
-    tenant.mutable_history_end()->set_time_us(get_unix_time_us());
+    end_history_now(tenant);
     report_correction(tenant, kRetainedHistoryCorrection);
   }
 

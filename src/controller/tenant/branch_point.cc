@@ -4,6 +4,7 @@
 
 #include <ranges>
 
+#include "common/cluster_time.h"
 #include "consensus/swap_policy.h"
 #include "controller/tenant/deletion_records.h"
 #include "controller/tenant/history_end.h"
@@ -21,7 +22,7 @@ using proto::TenantRecord;
 constexpr Duration kCommitTimeout = 10s;
 constexpr Duration kOptionalCommitTimeout = 3s;
 constexpr Duration kLogCheckTimeout = 20s;
-/// How far the clock of a client or a compute may be ahead of this controller's.
+/// How far the clock of a client or a compute may be ahead of the cluster's.
 constexpr Duration kMaxClockDifference = 5s;
 constexpr Lsn kUnknownEndLsn(UINT64_MAX);
 
@@ -83,7 +84,7 @@ Status make_gap_error(const TenantRecord& tenant, uint64_t timeline) {
 
 /// The state at `time_us` is unknown while transactions can still end before it.
 Task<Status> wait_until_past(int64_t time_us) {
-  const int64_t now_us = get_unix_time_us();
+  const int64_t now_us = get_cluster_time_us();
   if (time_us > now_us + kMaxClockDifference / 1us) {
     const auto format_time = [](int64_t unix_time_us) {
       return absl::FormatTime(absl::RFC3339_sec, absl::FromUnixMicros(unix_time_us), absl::UTCTimeZone());

@@ -1,5 +1,7 @@
 #include "controller/tenant/deletion_records.h"
 
+#include "controller/tenant/retention_clock.h"
+
 namespace baton::controller {
 
 using proto::Deletion;
@@ -40,7 +42,7 @@ Task<StatusOr<Deletion>> modify_sealed_timeline(Cluster* cluster, TenantRecord t
 Task<StatusOr<std::vector<DeletionState>>> list_deletions(Cluster* cluster) {
   // In this order, a history counts as expired only if it was at now_us, however long this process is paused,
   // and a record that leaves the catalog is in at least one of the lists.
-  const int64_t now_us = get_unix_time_us();
+  const int64_t now_us = get_earliest_time_us();
   CO_RETURN_IF_ERROR(co_await cluster->refresh_catalog());
   const std::vector<catalog::TenantPtr> tenants = cluster->node.catalog->list_tenants();
   CO_ASSIGN_OR_RETURN(std::vector<Deletion> deletions, co_await cluster->call_etcd(&catalog::read_deletions));

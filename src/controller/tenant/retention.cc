@@ -17,7 +17,7 @@ uint64_t get_retention_seconds(const TenantRecord& record, int64_t time_us) {
 /// `retention_seconds` is the current one of the tenant, or 0 once that is purged.
 bool is_history_retained(const TenantRecord& record, uint64_t retention_seconds, bool is_last,
                          int64_t time_us) {
-  const std::chrono::microseconds age(std::max<int64_t>(time_us - record.history_end().time_us(), 0));
+  const std::chrono::microseconds age(std::max<int64_t>(time_us - get_retention_start_us(record), 0));
   const bool is_held =
       is_last && record.state() == TenantRecord::DELETING && time_us < record.retained_until_us();
   return record.has_history_end() && retention_seconds != 0 &&
@@ -35,6 +35,10 @@ bool has_reused_name(const TenantRecord& later, const TenantRecord& earlier) {
 
 Status make_missing_tenant_error(const std::string& name) {
   return make_error(StatusCode::kNotFound, "tenant {:?} does not exist", name);
+}
+
+int64_t get_retention_start_us(const TenantRecord& record) {
+  return std::max(record.history_end().time_us(), record.history_end().retention_start_us());
 }
 
 bool is_deleted_tenant(const TenantRecord& record) {

@@ -13,6 +13,9 @@ proto::Deletion make_deletion(proto::TenantRecord tenant);
 /// If a deletion ended the timeline, its former timelines expire too.
 void mark_purged(proto::Deletion& deletion);
 
+/// Requires a history_end.
+int64_t get_retention_start_us(const proto::TenantRecord& record);
+
 /// Returns whether `record` is of a tenant that was deleted or purged, as opposed to a failed creation.
 bool is_deleted_tenant(const proto::TenantRecord& record);
 /// Returns whether the tenant's automatic deletion is due.

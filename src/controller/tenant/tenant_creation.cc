@@ -4,6 +4,7 @@
 
 #include "catalog/extensions.h"
 #include "catalog/tenant_size.h"
+#include "common/cluster_time.h"
 #include "common/crypto.h"
 #include "common/postgres_version.h"
 #include "consensus/quorum.h"
@@ -119,6 +120,7 @@ Task<Status> plan_record(Cluster* cluster, proto::CreateTenantRequest request, s
         "lower that controller setting to accept that one lost disk can lose commits",
         tenant.name(), tenant.keepers().members_size(), cluster->min_keeper_count);
   }
+  tenant.set_created_at_us(cluster->estimate_compute_time_us(tenant));
   tenant.set_default_buffers_bytes(choose_buffers_bytes(*cluster, tenant));
   CO_RETURN_IF_ERROR(apply_options(request.options(), inventory, tenant));
   co_return OkStatus();
@@ -151,7 +153,7 @@ TenantRecord make_initial_record(const std::string& name, const OptionalTenant& 
   tenant.set_id(tenant.timeline());
   tenant.set_postgres_major_version(source ? catalog::get_postgres_major_version(*source)
                                            : kPostgresMajorVersion);
-  tenant.set_created_at_us(get_unix_time_us());
+  tenant.set_created_at_us(get_cluster_time_us());
   tenant.set_retention_seconds(source ? source->retention_seconds() : kDefaultRetentionSeconds);
   tenant.set_suspend_after_seconds(source ? source->suspend_after_seconds() : kDefaultSuspendAfterSeconds);
   if (source) {

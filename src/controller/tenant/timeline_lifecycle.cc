@@ -95,6 +95,15 @@ Task<Status> continue_deletion(Cluster* cluster, TenantRecord tenant) {
 
 Task<Status> resume_deletions(Cluster* cluster) {
   CO_ASSIGN_OR_RETURN(std::vector<DeletionState> states, co_await list_deletions(cluster));
+  const auto has_expired = [](const DeletionState& state) {
+    return !state.is_retained && state.deletion.tenant().has_history_end();
+  };
+  if (std::ranges::any_of(states, has_expired)) {
+    if (!cluster->monitor.has_compared_clocks()) co_return OkStatus();
+    // The proof has read object storage, so the second assessment also follows that clock.
+    CO_RETURN_IF_ERROR(co_await cluster->prove_catalog());
+    CO_ASSIGN_OR_RETURN(states, co_await list_deletions(cluster));
+  }
   // No record is removed before this loop has finished, because former timelines depend on its retention.
   for (auto& [deletion, is_retained] : states) {
     if (is_retained || !deletion.tenant().has_history_end()) continue;

@@ -1,0 +1,47 @@
+#include "common/cluster_time.h"
+
+#include <algorithm>
+#include <mutex>
+#include <optional>
+
+namespace baton {
+namespace {
+
+/// Synchronized clocks differ by less.
+constexpr int64_t kToleranceUs = 100'000;
+
+std::mutex median_mutex;
+std::optional<ClockOffset> median_offset;
+
+int64_t to_monotonic_us(TimePoint time) { return time.time_since_epoch() / 1us; }
+
+}  // namespace
+
+ClockOffset ClockOffset::from_reading(int64_t time_us, TimePoint start_time, TimePoint end_time) {
+  return {.min_us = time_us - to_monotonic_us(end_time), .max_us = time_us - to_monotonic_us(start_time)};
+}
+
+int64_t ClockOffset::correct_time_us(int64_t local_time_us) const {
+  const int64_t monotonic_us = to_monotonic_us(Clock::now());
+  const int64_t time_us = std::clamp(local_time_us, monotonic_us + min_us, monotonic_us + max_us);
+  return std::abs(time_us - local_time_us) <= kToleranceUs ? local_time_us : time_us;
+}
+
+void set_node_clocks(std::vector<ClockOffset> offsets) {
+  std::optional<ClockOffset> median;
+  if (!offsets.empty()) {
+    std::ranges::sort(offsets, {}, &ClockOffset::min_us);
+    median.emplace().min_us = offsets[(offsets.size() - 1) / 2].min_us;
+    std::ranges::sort(offsets, {}, &ClockOffset::max_us);
+    median->max_us = offsets[offsets.size() / 2].max_us;
+  }
+  const std::lock_guard lock(median_mutex);
+  median_offset = median;
+}
+
+int64_t get_cluster_time_us() {
+  const std::lock_guard lock(median_mutex);
+  return median_offset ? median_offset->correct_time_us(get_unix_time_us()) : get_unix_time_us();
+}
+
+}  // namespace baton
