@@ -6,7 +6,7 @@
 
 **Cause.** A start that fails before its election leaves no trace on the keepers.
 
-**Fix.** Agents report a failed start for 30 s, or until a primary is ready. It makes the tenant `unavailable`, with the error.
+**Fix.** Agents report a failed start until a primary is ready or [a retry](start-error-expires.md) succeeds. It makes the tenant `unavailable`, with the error.
 
 **Cost.** Without another client, the verdict can outlast its cause by 30 s.
 

@@ -5,6 +5,7 @@
 
 #include <boost/asio/as_tuple.hpp>
 
+#include "agent/environment/requirement_copies.h"
 #include "agent/health/disk_check.h"
 #include "agent/health/disk_growth.h"
 #include "agent/options.h"
@@ -149,6 +150,7 @@ Status AgentService::start(node::Node& node) {
   disk_monitor_.emplace(node);
   add_handlers(node);
   add_requirement_handlers(*node.router);
+  spawn(node.executor, maintain_requirement_copies(context_.get(), &supervisors_));
   spawn(node.executor, run_housekeeping());
   spawn(node.executor, run_memory_checks());
   spawn(node.executor, run_shortage_checks());
@@ -488,6 +490,7 @@ proto::PrimaryLoadList AgentService::list_load(TimelineId timeline) const {
     if (timeline != TimelineId() && other_timeline != timeline) continue;
     add_error(other_timeline, supervisor->get_recent_start_error(), list.mutable_failed_starts());
     add_error(other_timeline, supervisor->get_environment().get_error(), list.mutable_declined_tenants());
+    add_error(other_timeline, supervisor->get_pageserver_error(), list.mutable_pageserver_errors());
   }
   return list;
 }

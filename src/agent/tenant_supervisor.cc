@@ -10,6 +10,7 @@
 #include "catalog/upgrade_agent.h"
 #include "common/crypto.h"
 #include "consensus/term_check.h"
+#include "node/role_reads.h"
 #include "runtime/metrics.h"
 
 namespace baton::agent {
@@ -24,8 +25,8 @@ constexpr Duration kHandoverRetryDelay = 1s;
 /// How long a drained agent waits for a moment at which its primary can move without interrupting a session.
 constexpr Duration kMaxHandoverDeferral = 1min;
 constexpr Duration kBalancingRetryDelay = 30s;
-/// Nothing repeats the start of a suspended tenant without a client, so its error may be outdated.
-constexpr Duration kStartErrorLifetime = 30s;
+constexpr Duration kStartRetryDelay = 30s;
+constexpr Duration kRoleReadRetryDelay = 3s;
 constexpr Duration kEnvironmentCheckInterval = 500ms;
 constexpr Duration kCrashWindow = 1min;
 constexpr size_t kMaxLocalRestartCount = 3;
@@ -216,8 +217,43 @@ Status TenantSupervisor::check_options_applied(const proto::CheckOptionsAppliedR
 }
 
 Status TenantSupervisor::get_recent_start_error() const {
-  return start_error_time_ && Clock::now() < *start_error_time_ + kStartErrorLifetime ? last_start_error_
-                                                                                      : OkStatus();
+  return start_error_time_ ? last_start_error_ : OkStatus();
+}
+
+void TenantSupervisor::record_login_error(Status error) {
+  has_only_login_errors_ |= !start_error_time_;
+  last_start_error_ = std::move(error);
+  set_start_error_time();
+}
+
+void TenantSupervisor::set_start_error_time() {
+  start_error_time_ = Clock::now();
+  if (!std::exchange(is_rechecking_start_error_, true))
+    spawn(context_.node.executor, recheck_start_error(shared_from_this()));
+}
+
+Task<> TenantSupervisor::recheck_start_error(std::shared_ptr<TenantSupervisor> self) {
+  while (true) {
+    co_await sleep_for(kRoleReadRetryDelay);
+    if (!self->shutdown_cause_.ok() || !self->start_error_time_) break;
+    if (self->has_only_login_errors_) {
+      const auto roles = co_await node::read_roles(&self->context_.node, self->tenant_, {},
+                                                   Clock::now() + kRoleReadRetryDelay);
+      if (roles.ok() && self->has_only_login_errors_) self->start_error_time_.reset();
+    } else if (Clock::now() < *self->start_error_time_ + kStartRetryDelay) {
+      continue;
+    } else if (self->check_can_elect().ok()) {
+      (co_await self->start_primary(Term(), "the previous start has failed", {})).IgnoreError();
+    } else {
+      self->start_error_time_.reset();
+    }
+  }
+  self->is_rechecking_start_error_ = false;
+}
+
+Status TenantSupervisor::get_pageserver_error() const {
+  return running_ && running_->get_term() == pageserver_access_.first ? pageserver_access_.second
+                                                                      : OkStatus();
 }
 
 void TenantSupervisor::list_computes(proto::ComputeList& list) const {
@@ -294,7 +330,8 @@ void TenantSupervisor::collect_starting_primary() {
       return;
     }
     ++start_error_count_;
-    start_error_time_ = Clock::now();
+    has_only_login_errors_ = false;
+    set_start_error_time();
     if (std::exchange(last_start_error_, *cause) != *cause || term) {
       spdlog::warn("{}: cannot start a primary{}: {}", tenant_->name(),
                    term ? fmt::format(" in term {}", *term) : "", *cause);
@@ -381,7 +418,11 @@ void TenantSupervisor::launch_primary(consensus::SwapPolicy::Decision decision) 
   starting_tenant_ = tenant_;
   starting_ = std::make_shared<Primary>(context_, tenant_, std::move(parameters), std::move(handlers));
   starting_->start();
-  spawn(context_.node.executor, watch_pageserver_access(&context_.node, starting_));
+  spawn(context_.node.executor,
+        watch_pageserver_access(&context_.node, starting_, [weak_self](Term term, Status status) {
+          if (const auto self = weak_self.lock(); self && term >= self->pageserver_access_.first)
+            self->pageserver_access_ = {term, std::move(status)};
+        }));
   spawn(context_.node.executor, report_degradation(&context_, starting_));
 }
 

@@ -42,13 +42,12 @@ class TenantSupervisor : public std::enable_shared_from_this<TenantSupervisor> {
   Status keep_spare(const proto::KeepSpareRequest& request);
   /// Returns whether there was a spare.
   bool stop_spares();
-  /// Returns the error of a recent start, unless some agent's primary has been ready since.
+  /// Returns the error of the last start, unless some agent's primary has been ready since.
   [[nodiscard]] Status get_recent_start_error() const;
   /// A login that cannot read the roles requests no start, so its `error` is reported as that of one.
-  void record_login_error(Status error) {
-    last_start_error_ = std::move(error);
-    start_error_time_ = Clock::now();
-  }
+  void record_login_error(Status error);
+  /// Returns why the running primary's machine cannot use the page servers.
+  [[nodiscard]] Status get_pageserver_error() const;
   [[nodiscard]] Status check_options_applied(const proto::CheckOptionsAppliedRequest& request) const;
 
   void list_computes(proto::ComputeList& list) const;
@@ -78,6 +77,10 @@ class TenantSupervisor : public std::enable_shared_from_this<TenantSupervisor> {
   [[nodiscard]] std::optional<proto::Writer> find_serving_writer(Term replaces_term) const;
   [[nodiscard]] Status check_can_elect() const;
   static Task<> drain_primary(std::shared_ptr<TenantSupervisor> self);
+  void set_start_error_time();
+  /// Nothing else repeats the start of a suspended tenant without a client, so its error would become
+  /// outdated.
+  static Task<> recheck_start_error(std::shared_ptr<TenantSupervisor> self);
   void start_environment_watch();
   static Task<> watch_environment(std::shared_ptr<TenantSupervisor> self);
   Task<> enforce_requirements();
@@ -114,6 +117,11 @@ class TenantSupervisor : public std::enable_shared_from_this<TenantSupervisor> {
   uint64_t start_error_count_ = 0;
   /// Set if no primary has been ready since the last start failed.
   std::optional<TimePoint> start_error_time_;
+  /// While start_error_time_ is set: no start has failed, but only logins, which must not resume the tenant.
+  bool has_only_login_errors_ = false;
+  bool is_rechecking_start_error_ = false;
+  /// The last report of watch_pageserver_access.
+  std::pair<Term, Status> pageserver_access_;
   /// The first flush position seen of the current writer, from which its WAL rate follows.
   struct {
     Term term;

@@ -19,6 +19,7 @@ class TenantEnvironment {
   /// The same for this agent's primary. Also tells the tenant's other agents, so call it periodically.
   void publish_requirements(const proto::TenantRecord& tenant, proto::Requirements requirements);
 
+  [[nodiscard]] const proto::Requirements& get_recorded_requirements() const { return recorded_; }
   /// Returns the last known requirements, with those of the settings.
   [[nodiscard]] proto::Requirements get_requirements(const proto::TenantRecord& tenant) const;
   /// The requirements that the last check found unmet.

@@ -14,6 +14,8 @@ constexpr Duration kCrashHandoverTimeout = 1s;
 constexpr Duration kBlockedStopTimeout = 5s;
 constexpr Duration kAccessCheckInterval = 2s;
 constexpr Duration kAccessCheckTimeout = 2s;
+/// Exceeds the time in which a successor takes over, so that the further check delays no handover.
+constexpr Duration kAccessErrorDelay = 10s;
 /// A crash has already used up part of the time for a recovery, so a new primary is checked sooner.
 constexpr Duration kRecoveryDuration = 10s;
 constexpr Duration kRecoveryCheckInterval = 500ms;
@@ -121,16 +123,23 @@ Task<Status> stop_primary_cleanly(node::Node* node, std::shared_ptr<const Primar
   co_return clean_stop->is_complete() ? OkStatus() : absl::UnavailableError("its term ended first");
 }
 
-Task<> watch_pageserver_access(node::Node* node, std::shared_ptr<const Primary> primary) {
+Task<> watch_pageserver_access(node::Node* node, std::shared_ptr<const Primary> primary,
+                               std::function<void(Term, Status)> report_access) {
   const TimePoint recovery_end_time = Clock::now() + kRecoveryDuration;
-  while (true) {
+  for (TimePoint access_time = Clock::now();;) {
     const bool is_new = Clock::now() < recovery_end_time;
     co_await sleep_for(is_new ? kRecoveryCheckInterval : kAccessCheckInterval);
     if (primary->get_end_cause()) co_return;
     if (!primary->get_term()) continue;
     const catalog::TenantPtr tenant = primary->get_tenant();
     const Duration timeout = is_new ? kRecoveryCheckTimeout : kAccessCheckTimeout;
-    if ((co_await check_pageservers(node, tenant, timeout, /*requires_wal_access=*/true)).ok()) continue;
+    const Status status =
+        (co_await check_pageservers(node, tenant, timeout, /*requires_wal_access=*/true)).status();
+    if (status.ok()) {
+      access_time = Clock::now();
+      report_access(*primary->get_term(), status);
+      continue;
+    }
     proto::CheckPageserversRequest request;
     request.set_timeline(tenant->timeline());
     for (const proto::NodeAddress& successor : list_successors(*node, *tenant)) {
@@ -142,6 +151,9 @@ Task<> watch_pageserver_access(node::Node* node, std::shared_ptr<const Primary> 
       if (co_await request_takeover(node, primary, successor, node->get_id() + " reaches no page server", {}))
         break;
     }
+    if (Clock::now() < access_time + kAccessErrorDelay) continue;
+    const bool has_access = co_await has_pageserver_access(node, tenant, kAccessCheckTimeout);
+    report_access(*primary->get_term(), has_access ? OkStatus() : status);
   }
 }
 

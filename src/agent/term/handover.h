@@ -21,8 +21,10 @@ Task<Status> stop_primary_cleanly(node::Node* node, std::shared_ptr<const Primar
                                   std::string reason);
 
 /// Runs until `primary` ends, and hands it over if this machine reaches no page server but a
-/// successor does. An outage of the page servers themselves causes no swap.
-Task<> watch_pageserver_access(node::Node* node, std::shared_ptr<const Primary> primary);
+/// successor does. An outage of the page servers themselves causes no swap. `report_access` gets OK after
+/// each successful check, and the error of a lasting failure that no handover has ended.
+Task<> watch_pageserver_access(node::Node* node, std::shared_ptr<const Primary> primary,
+                               std::function<void(Term, Status)> report_access);
 
 /// Hands `primary` to a successor that has memory for its shared buffers. Returns whether one took it over.
 Task<bool> move_primary_to_free_memory(node::Node* node, std::shared_ptr<const Primary> primary,

@@ -1,11 +1,14 @@
 """The health, traffic and outages that `status` and the events report for a tenant."""
 
+import json
 import time
 
 import psycopg
 import pytest
 
-from support.monitoring import list_events
+from support.monitoring import get_http_addresses, list_events, send_authorized_request, wait_for_event
+from support.namespaces import add_partition, needs_namespaces, run_in_namespaces
+from support.rpc import is_refused_by_node
 from support.waiting import wait_until
 
 OUTAGE_SECONDS = 4
@@ -27,6 +30,133 @@ def test_tenant_whose_starts_fail_is_unavailable(cluster):
     cluster.run("tenant", "set", "new", "--suspend-after=1s")
     wait_until(lambda: cluster.get_tenant("new")["state"] == "suspended", "the suspension")
     assert not any("does not start" in problem for problem in cluster.get_tenant("new")["problems"])
+
+
+def has_problem(cluster, name, text, health="unavailable"):
+    tenant = cluster.get_tenant(name)
+    return tenant["health"] == health and any(text in problem for problem in tenant["problems"])
+
+
+def wait_for_problem(cluster, name, text, health="unavailable"):
+    wait_until(lambda: has_problem(cluster, name, text, health), f"the problem {text!r}", interval=0.2)
+
+
+def wait_until_problem_ends(cluster, name, text):
+    def is_problem_gone():
+        status = cluster.get_status()
+        problems = next(tenant["problems"] for tenant in status["tenants"] if tenant["name"] == name)
+        return text not in str(problems) and all(n["state"] == "up" for n in status["nodes"] if n["role"] != "etcd")
+
+    wait_until(is_problem_gone, f"the end of the problem {text!r}", timeout=120, interval=0.2)
+
+
+def fetch_console_document(cluster, path):
+    status, text = send_authorized_request(cluster, get_http_addresses(cluster)["controller-1"], path)
+    return json.loads(text) if status == 200 else {}
+
+
+def test_failed_login_is_reported_until_its_cause_is_gone(cluster):
+    cluster.create_tenant("new", "--no-start")
+    cluster.run("blob", "fault", "--outage")
+
+    def has_problem_after_login():
+        with pytest.raises(psycopg.OperationalError):
+            cluster.connect("new")
+        return has_problem(cluster, "new", "does not start")
+
+    wait_until(has_problem_after_login, "the verdict")
+    time.sleep(35)  # The duration of the fault, without a further client.
+    wait_for_problem(cluster, "new", "does not start")
+    cluster.run("blob", "fault", "--clear")
+    wait_until_problem_ends(cluster, "new", "does not start")
+
+
+def test_failed_start_is_repeated_without_a_client(cluster):
+    cluster.create_tenant("new", "--no-start")
+    pageserver_ids = [node["id"] for node in cluster.list_nodes("pageserver")]
+    for node_id in pageserver_ids:
+        cluster.stop_node(node_id)
+    timeline = int(cluster.get_tenant("new")["timeline"], 16)
+
+    def has_problem_after_start():
+        assert is_refused_by_node(cluster, "agent-1", "StartPrimaryRequest", f"timeline: {timeline}")
+        return has_problem(cluster, "new", "does not start")
+
+    wait_until(has_problem_after_start, "the verdict")
+    time.sleep(10)  # The duration of the fault, in which the request expires.
+    for node_id in pageserver_ids:
+        cluster.start_node(node_id)
+    cluster.wait_for_primary("new", timeout=120)
+
+
+@needs_namespaces
+def test_tenant_whose_agents_reach_no_pageserver_is_unavailable():
+    with run_in_namespaces() as cluster:
+        add_partition(cluster, "partition", cluster.list_node_ids("agent"), cluster.list_node_ids("pageserver"))
+        wait_for_problem(cluster, "large", "cannot use the page servers")
+        cluster.network.restore_packets("partition")
+        wait_until_problem_ends(cluster, "large", "cannot use the page servers")
+
+
+@needs_namespaces
+def test_isolated_controller_records_no_outage():
+    with run_in_namespaces() as cluster:
+        zone_ids = ["controller-1", "keeper-1"]
+        add_partition(cluster, "partition", zone_ids, [node_id for node_id in cluster.hosts if node_id not in zone_ids])
+        address = f"{cluster.hosts['controller-1']}:9020"
+
+        def is_isolated_with_unavailable_tenants():
+            text = send_authorized_request(cluster, address, "/metrics")[1]
+            return "\nbaton_controller_is_isolated 1" in text and "\nbaton_controller_unavailable_tenants 0" not in text
+
+        wait_until(is_isolated_with_unavailable_tenants, "the isolation", interval=0.5)
+        isolation_time = time.monotonic()
+        time.sleep(10)  # The duration of the fault.
+        cluster.network.restore_packets("partition")
+        isolation_seconds = time.monotonic() - isolation_time
+        wait_for_event(cluster, "isolation", "availability unknown", "large")
+        outages = [event for event in list_events(cluster, "large") if event["kind"] == "outage"]
+        assert all(event["steps"][0]["seconds"] < isolation_seconds for event in outages), outages
+
+
+def test_full_storage_quota_is_reported_without_etcd(new_cluster):
+    cluster = new_cluster
+    cluster.start(node_options={"controller.usage_upload_interval": "30s"})
+    cluster.create_tenant("small", "--storage-quota=64MB")
+    with cluster.connect("small") as connection:
+        connection.execute("CREATE TABLE item (payload text)")
+        wait_until(lambda: fetch_console_document(cluster, "/api/usage?name=small"), "the tenant in the controller")
+        cluster.stop_node("etcd-1")
+        with pytest.raises(psycopg.errors.DiskFull, match="storage quota"):
+            for _ in range(100):
+                connection.execute("INSERT INTO item SELECT repeat('x', 950) FROM generate_series(1, 1024)")
+        wait_for_problem(cluster, "small", "storage quota", "degraded")
+        wait_for_event(cluster, "storage_quota", "of the storage quota", "small")
+        path = "/api/usage?name=small"
+        wait_until(lambda: fetch_console_document(cluster, path).get("current_bytes", 0) > 60 << 20, "the new size")
+        connection.execute("TRUNCATE item")
+        wait_until_problem_ends(cluster, "small", "storage quota")
+
+
+def test_console_shows_the_stored_usage_after_a_restart(cluster):
+    def get_wal_bytes():
+        return sum(row["wal_bytes"] for row in json.loads(cluster.run("usage", "--json").stdout))
+
+    start_hour = time.time() // 3600
+    cluster.query("CREATE TABLE item AS SELECT repeat('x', 950) FROM generate_series(1, 10240)")
+    wait_until(lambda: get_wal_bytes() > 9 << 20, "the WAL in the usage", interval=0.5)
+    for node_id in ("controller-1", "agent-1", "agent-2"):
+        cluster.stop_node(node_id)
+    for node_id in ("agent-1", "agent-2", "controller-1"):
+        cluster.start_node(node_id)
+
+    def has_stored_usage():
+        usage = fetch_console_document(cluster, "/api/usage?name=main")
+        # The console shows only the current hour's WAL.
+        has_wal = usage.get("wal_bytes", 0) > 9 << 20 or time.time() // 3600 != start_hour
+        return has_wal and (usage.get("current_bytes") or 0) > 9 << 20
+
+    wait_until(has_stored_usage, "the figures of `baton usage`", interval=0.5)
 
 
 def test_recorded_outage_includes_the_time_before_a_controllers_restart(cluster):
