@@ -42,6 +42,8 @@ class Drain {
     std::optional<Duration> max_run_time;
     bool has_lock_waiter = false;
     bool has_immovable_session = false;
+    /// A listener of the previous term waits for its backend. It could not move on to the next term.
+    bool has_arriving_listener = false;
 
     void add_running_transaction(Duration run_time);
     [[nodiscard]] bool has_open_transaction() const { return max_run_time || has_lock_waiter; }

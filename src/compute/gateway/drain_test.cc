@@ -35,6 +35,15 @@ TEST(DrainTest, PausesBeforeHandoverEvenWithoutTransactions) {
   EXPECT_EQ(drain.choose_action(kStartTime + 2ms, {}), kHandOver);
 }
 
+TEST(DrainTest, ArrivingListenerEndsThePauseUntilTheDeadline) {
+  constexpr Drain::Activity kArrivingListener{.has_arriving_listener = true};
+  Drain drain(kStartTime, kTimeout, /*is_forced=*/true);
+  EXPECT_EQ(drain.choose_action(kStartTime, {}), kPause);
+  EXPECT_EQ(drain.choose_action(kStartTime + 1ms, kArrivingListener), kDispatch);
+  EXPECT_EQ(drain.choose_action(kDeadline, kArrivingListener), kPause);
+  EXPECT_EQ(drain.choose_action(kDeadline + 1ms, kArrivingListener), kHandOver);
+}
+
 TEST(DrainTest, LongTransactionDelaysSwapInsteadOfOtherSessions) {
   Drain drain(kStartTime, kTimeout, /*is_forced=*/true);
   EXPECT_EQ(drain.choose_action(kStartTime, make_activity({0ms})), kPause);

@@ -476,12 +476,15 @@ Drain::Activity SessionTable::sample_activity() {
     if (session == nullptr) continue;
     activity.has_immovable_session |=
         session->pin == Pin::kImmovable && session->origin.connection != nullptr;
+    const SessionSlot& slot = shared_state.sessions[session->index];
+    activity.has_arriving_listener |=
+        session->phase == Phase::kQueued && session->origin.connection != nullptr &&
+        slot.task == SessionTask::kOpen && slot.has_moved && !slot.can_open_in_definition_pool;
     if (session->phase == Phase::kActive &&
         BackendTable::is_waiting_for_lock(session->backend_index.value())) {
       activity.has_lock_waiter = true;
       session->run_time_clock.record_lock_wait(now_);
-    } else if (session->phase == Phase::kActive ||
-               shared_state.sessions[session->index].unacknowledged_reply_count > 0) {
+    } else if (session->phase == Phase::kActive || slot.unacknowledged_reply_count > 0) {
       // The next term would repeat an unacknowledged result of a replication slot.
       activity.add_running_transaction(session->run_time_clock.sample_run_time(now_));
     } else if (session->phase == Phase::kQueued && !scheduler_.is_withdrawn(session->index)) {

@@ -8,7 +8,7 @@ import psycopg
 import pytest
 
 from support.libpq_requests import has_result, read_idle_error, read_result, send_query
-from support.processes import freeze_tree, resume_processes
+from support.processes import freeze_tree, list_process_tree, resume_processes
 from support.rpc import stop_without_successor
 from support.waiting import wait_until
 
@@ -109,3 +109,21 @@ def test_only_listeners_of_the_last_handover_move(new_cluster):
 
     assert read_idle_error(stalled_listener)[0] == "57P01"
     check_notifications(cluster, [(listener, job_ids)])
+
+
+def test_listener_that_still_waits_for_its_backend_survives_the_next_swap(cluster):
+    cluster.query(f"CREATE TABLE job (id int); {ANNOUNCE_JOBS}")
+    listeners = [open_listener(cluster) for _ in range(24)]
+    # In the term that applies this, some listeners get a backend only after others have left.
+    cluster.run("tenant", "set", "main", "max_connections=22")
+    postmaster_pid = cluster.wait_for_primary()["primary"]["pid"]
+    wait_until(lambda: len(list_process_tree(postmaster_pid)) > 22, "the backends of the first listeners")
+
+    with ThreadPoolExecutor() as pool:
+        swap = pool.submit(cluster.swap)
+        time.sleep(1)  # The drain begins. The assertion also holds if it begins later.
+        for listener, _ in listeners[:10]:
+            listener.close()
+        swap.result()
+
+    check_notifications(cluster, listeners[10:])
