@@ -1,5 +1,7 @@
 #include "proxy/routing/primary_locator.h"
 
+#include <absl/strings/match.h>
+
 #include <algorithm>
 
 #include "consensus/term_check.h"
@@ -14,12 +16,27 @@ constexpr Duration kProbeTimeout = 500ms;
 /// Longer than the keepers' silence timeout, so that the agents handle crashes and freezes themselves.
 constexpr Duration kUnreachableTimeout = 4s;
 
+/// Returns whether packets pass to and from the port, whether or not a process listens there.
+Task<bool> is_port_reachable(std::string address) {
+  const auto socket = co_await rpc::connect_socket(std::move(address), kProbeTimeout);
+  co_return socket.ok() ||
+      absl::EndsWith(socket.status().message(), make_error_code(asio::error::connection_refused).message());
+}
+
 }  // namespace
 
 PrimaryLocator::PrimaryLocator(node::Node& node)
-    : node_(node), watcher_(node.executor, node.secret.get_cluster_credential(), [this](TimelineId timeline) {
-        get_state(timeline)->changed.notify_all();
-      }) {}
+    : node_(node),
+      watcher_(node.executor, node.secret.get_cluster_credential(),
+               std::bind_front(&PrimaryLocator::handle_view_change, this)) {}
+
+void PrimaryLocator::handle_view_change(TimelineId timeline) {
+  const auto state = get_state(timeline);
+  const consensus::QuorumView* view = watcher_.find_view(timeline);
+  if (const proto::Writer* writer = view == nullptr ? nullptr : consensus::find_latest_writer(*view))
+    state->swap_limiter.record_writer(writer->agent_id(), writer->term());
+  state->changed.notify_all();
+}
 
 std::shared_ptr<PrimaryLocator::TenantState> PrimaryLocator::get_state(TimelineId timeline) {
   auto& state = states_[timeline];
@@ -97,11 +114,18 @@ void PrimaryLocator::report_failure(const catalog::TenantPtr& tenant, const prot
     state->failing_term = writer.term();
     // Not start_time: one attempt can span a pause of this process.
     state->first_failure_time = now;
+    spawn(node_.executor, record_if_silent(state, writer));
   }
   state->last_failure_time = now;
   if (now < std::max(state->first_failure_time, state->last_response_time) + kUnreachableTimeout ||
-      state->is_request_running ||
-      !state->swap_limiter.admit_request(writer.agent_id(), writer.term(), now)) {
+      state->is_request_running) {
+    return;
+  }
+  std::vector<std::string> agent_ids = state->swap_limiter.select_successors(
+      {tenant->agents().begin(), tenant->agents().end()}, writer.agent_id(), writer.term(), now);
+  if (agent_ids.empty()) {
+    if (!std::exchange(state->is_recovery_check_running, true))
+      spawn(node_.executor, detect_recoveries(state, writer));
     return;
   }
   state->is_request_running = true;
@@ -111,9 +135,30 @@ void PrimaryLocator::report_failure(const catalog::TenantPtr& tenant, const prot
   request.set_reason(fmt::format("{} cannot reach the compute at {}", node_.get_id(), writer.address()));
   spdlog::warn("requesting a swap of tenant {} in term {}: {}", tenant->name(), writer.term(),
                request.reason());
-  std::vector<std::string> agent_ids(tenant->agents().begin(), tenant->agents().end());
-  std::ranges::stable_partition(agent_ids, [&](const std::string& id) { return id != writer.agent_id(); });
   spawn(node_.executor, send_start_request(state, std::move(agent_ids), request));
+}
+
+Task<> PrimaryLocator::record_if_silent(std::shared_ptr<TenantState> state, proto::Writer writer) {
+  if (co_await is_port_reachable(writer.address())) {
+    state->silent_addresses.erase(writer.agent_id());
+  } else {
+    state->silent_addresses[writer.agent_id()] = writer.address();
+  }
+}
+
+Task<> PrimaryLocator::detect_recoveries(std::shared_ptr<TenantState> state, proto::Writer writer) {
+  for (const auto& [agent_id, address] : std::map(state->silent_addresses)) {
+    if (agent_id == writer.agent_id() || !co_await is_port_reachable(address)) continue;
+    state->silent_addresses.erase(agent_id);
+    // If this proxy's whole network has returned, the primary can stay.
+    if (state->silent_addresses.contains(writer.agent_id()) && co_await is_port_reachable(writer.address())) {
+      state->silent_addresses.erase(writer.agent_id());
+      state->last_response_time = Clock::now();
+    }
+    state->swap_limiter.record_recovery(agent_id);
+  }
+  co_await sleep_for(kStartRetryDelay);
+  state->is_recovery_check_running = false;
 }
 
 Task<> PrimaryLocator::probe_primary(std::string tenant_name) {

@@ -2,6 +2,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <map>
 #include <memory>
 #include <string>
 
@@ -61,9 +62,16 @@ class PrimaryLocator {
     TimePoint first_failure_time;
     TimePoint last_failure_time;
     SwapLimiter swap_limiter;
+    /// By agent id: the address of a current or former compute, where a connection was not even refused.
+    std::map<std::string, std::string> silent_addresses;
+    bool is_recovery_check_running = false;
   };
 
   std::shared_ptr<TenantState> get_state(TimelineId timeline);
+  void handle_view_change(TimelineId timeline);
+  static Task<> record_if_silent(std::shared_ptr<TenantState> state, proto::Writer writer);
+  /// Tells the swap limiter which of the silent_addresses answer again.
+  static Task<> detect_recoveries(std::shared_ptr<TenantState> state, proto::Writer writer);
   Task<> send_start_request(std::shared_ptr<TenantState> state, std::vector<std::string> agent_ids,
                             proto::StartPrimaryRequest request);
 

@@ -45,5 +45,30 @@ TEST(SwapLimiterTest, AgentThatHasRespondedIsLeftAtOnce) {
   EXPECT_TRUE(limiter.admit_request("agent", 2, TimePoint(1s)));
 }
 
+using AgentIds = std::vector<std::string>;
+
+AgentIds report_unreachable(SwapLimiter& limiter, const std::string& agent_id, uint64_t term, Duration time) {
+  limiter.record_writer(agent_id, term);
+  return limiter.select_successors({"a", "b", "c"}, agent_id, term, TimePoint(time));
+}
+
+TEST(SwapLimiterTest, AgentThatThePrimaryHasJustLeftIsAskedLater) {
+  SwapLimiter limiter;
+  limiter.record_writer("a", 1);
+  EXPECT_EQ(report_unreachable(limiter, "b", 2, 0s), AgentIds({"c", "a", "b"}));
+}
+
+TEST(SwapLimiterTest, OnlyUntriedAndRecoveredAgentsAreExemptFromTheLimit) {
+  SwapLimiter limiter;
+  EXPECT_EQ(report_unreachable(limiter, "a", 1, 0s), AgentIds({"b", "c", "a"}));
+  limiter.record_writer("b", 2);
+  EXPECT_EQ(report_unreachable(limiter, "a", 3, 8s), AgentIds({"c"}));
+  EXPECT_EQ(report_unreachable(limiter, "a", 3, 9s), AgentIds());
+  limiter.record_writer("c", 4);
+  EXPECT_EQ(report_unreachable(limiter, "a", 5, 16s), AgentIds());
+  limiter.record_recovery("b");
+  EXPECT_EQ(report_unreachable(limiter, "a", 5, 17s), AgentIds({"b"}));
+}
+
 }  // namespace
 }  // namespace baton::proxy
