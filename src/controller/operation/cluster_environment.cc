@@ -66,7 +66,7 @@ class ClusterEnvironment : public OperationEnvironment {
       case Effect::kCheckReplacement:
         return check_replacement(cluster_, records, observations);
       case Effect::kSaveUnloggedRelations:
-        return save_unlogged_relations(cluster_, *records->tenant);
+        return save_unlogged_relations(cluster_, *records->tenant, observations);
       case Effect::kStopWriters:
         return operation.has_deletion() ? seal_deleted_log(cluster_, operation.previous_record())
                                         : stop_replaced_writers(cluster_, records, observations);

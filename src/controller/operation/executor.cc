@@ -18,6 +18,8 @@ constexpr Duration kPreemptionDelay = 5s;
 constexpr Duration kSubmissionTimeout = 60s;
 /// After a longer effect, the placement may have changed, or another executor may have taken over.
 constexpr Duration kMaxRecordAge = 1s;
+/// How long a primary stays stopped for a commit step whose outcome is unknown.
+constexpr Duration kMaxStopExtension = 60s;
 
 /// Returns what a client or a repeated request needs of `operation`. Its size does not depend on the
 /// request's.
@@ -241,6 +243,7 @@ Task<> OperationExecutor::run_attempt(std::string name, Attempt attempt) {
   Observations observations;
   // etcd would reject the same transaction again.
   std::string rejection;
+  bool is_write_unresolved = false;
   // After kEtcdTimeout without etcd, the attempt ends, so that another controller can take over.
   for (int64_t progress_time_us = environment_.get_time_us();
        get_elapsed_time(progress_time_us) < kEtcdTimeout;) {
@@ -250,10 +253,13 @@ Task<> OperationExecutor::run_attempt(std::string name, Attempt attempt) {
       observations.time_us = environment_.get_time_us();
       observations.resumed_at_us = get_resumption_time_us();
       if (!rejection.empty()) records->operation.set_abort_reason(rejection);
+      if (observations.has_stop_expired && observations.has_stop_expired())
+        observations.results.erase(Effect::kSaveUnloggedRelations);
       Action action = get_next_action(*records, observations);
       if (auto* transition = std::get_if<Transition>(&action)) {
         status = co_await store_transition(*records, std::move(*transition));
         if (absl::IsInvalidArgument(status)) rejection = std::string(status.message());
+        is_write_unresolved = is_retryable(status);
         break;
       }
       const Effect effect = std::get<Effect>(action);
@@ -270,8 +276,17 @@ Task<> OperationExecutor::run_attempt(std::string name, Attempt attempt) {
       co_await environment_.wait_for_notification(kPollInterval);
     }
   }
+  const uint64_t executor_id = *attempt;
   attempt.reset();
   environment_.notify_waiters();
+  // Until a takeover, etcd can still apply a write that has timed out.
+  for (const int64_t end_time_us = environment_.get_time_us();
+       is_write_unresolved && observations.has_stop_expired &&
+       get_elapsed_time(end_time_us) < kMaxStopExtension;
+       co_await environment_.wait_for_notification(kPollInterval)) {
+    const StatusOr<VersionedRecords> records = co_await read_records(name);
+    is_write_unresolved = !records.ok() || records->operation.executor_id() == executor_id;
+  }
 }
 
 Duration OperationExecutor::get_elapsed_time(int64_t start_time_us) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <map>
 #include <optional>
 #include <variant>
@@ -66,6 +67,9 @@ struct Observations {
   proto::TenantRecovery replacement;
   /// While it exists, other placements count `plan`.
   std::shared_ptr<void> placement_guard;
+  /// While it exists, the clean stop of kSaveUnloggedRelations is renewed. Returns whether a renewal is
+  /// overdue.
+  std::function<bool()> has_stop_expired;
 };
 
 /// One etcd transaction, conditional on the revisions of the Records that it was derived from.
