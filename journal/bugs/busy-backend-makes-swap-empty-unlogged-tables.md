@@ -11,7 +11,7 @@ Once the primary resumed instead, two further mechanisms lost the rows:
   The proxy took the missing answer for an unreachable compute, and forced a swap after 4 s.
 - The restart of `tenant set`, like a forced `node drain`, is requested again at once, and each attempt took the sessions away for 5 s.
 
-**Fix.** If that compute has unlogged rows, the successor gives up and the primary resumes. Only a move off a degraded machine and SIGTERM still go on.
+**Fix.** If that compute has unlogged rows, the successor gives up and the primary resumes. Only a move off a degraded machine still goes on, and SIGTERM [pauses the process](agent-stop-beside-busy-backend-empties-unlogged-tables.md).
 After a handover, a slow retirement counts toward a swap only if the gateway does not answer a probe either. A later stop first waits for the process that
 made the previous one fail, and leaves the sessions alone until then. `tenant set` and `node drain` therefore complete once the query has ended.
 Ignoring the process was rejected: before its next check for interrupts, it could change a page that is being copied.

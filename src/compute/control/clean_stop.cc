@@ -7,6 +7,7 @@
 #include "common/file.h"
 #include "common/ids.h"
 #include "compute/control/control_session.h"
+#include "compute/control/process_pause.h"
 #include "compute/control/sequence_values.h"
 #include "compute/control/unlogged_pages.h"
 #include "compute/gateway/pooled_backend.h"
@@ -174,6 +175,7 @@ void init_clean_stop() {
         state = new (memory.data()) StopState();
         restore_state();
       });
+  init_process_pause(is_stopped_cleanly);
   extension_barrier_hook = absorb_stop_barrier;
   RegisterXactCallback(hold_commit, nullptr);
 }
@@ -200,14 +202,15 @@ bool try_withdraw_handover() {
   return !is_stopped;
 }
 
-void stop_cleanly() {
+void stop_cleanly(bool may_pause_processes) {
   state->is_stopped = true;
   if (!state->are_sessions_handed_over) {
     ereport(LOG, errmsg("abandoning the clean stop, because the sessions have resumed"));
     state->is_stopped = false;
     return;
   }
-  if (!terminate_processes()) {
+  const bool have_processes_ended = terminate_processes();
+  if (!have_processes_ended && !(may_pause_processes && pause_processes(kBarrierTimeout))) {
     ereport(LOG,
             errmsg("abandoning the clean stop, because a process has not ended within " INT64_FORMAT " ms",
                    to_milliseconds(kBarrierTimeout)));
@@ -216,6 +219,9 @@ void stop_cleanly() {
   }
   proto::CleanStopState saved;
   StartTransactionCommand();
+  // The id of a paused transaction may be in unlogged rows but not in the WAL. This later id precludes its
+  // reuse.
+  if (!have_processes_ended) GetTopTransactionId();
   log_exact_sequence_values();
   save_unlogged_relations(saved);
   CommitTransactionCommand();

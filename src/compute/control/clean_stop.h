@@ -22,8 +22,8 @@ bool try_withdraw_handover();
 
 /// Terminates every process that could run a transaction, except the agent's sessions, and commits the
 /// state. The gateway hands its sessions over beforehand. If a process does not end in time, the compute is
-/// not stopped.
-void stop_cleanly();
+/// not stopped, unless `may_pause_processes` is set and it can be paused (process_pause.h).
+void stop_cleanly(bool may_pause_processes = false);
 /// Does nothing while a client is connected or an autovacuum worker runs.
 void stop_cleanly_if_idle();
 /// Commits the revocation and admits transactions again. Also call it after a stop has failed.

@@ -142,6 +142,7 @@ std::string run_command(proto::ControlCommand command) {
   if (command == proto::FLUSH_WAL) XLogFlush(GetXLogInsertEndRecPtr());
   if (command == proto::START_CHECKPOINT) RequestCheckpoint(CHECKPOINT_IMMEDIATE | CHECKPOINT_FORCE);
   if (command == proto::STOP_CLEANLY) stop_cleanly();
+  if (command == proto::STOP_CLEANLY_BEFORE_END) stop_cleanly(/*may_pause_processes=*/true);
   if (command == proto::STOP_CLEANLY_IF_IDLE) stop_cleanly_if_idle();
   if (command == proto::RESUME_AFTER_STOP) resume_after_stop();
   if (command == proto::MEASURE_UNLOGGED_RELATIONS) {
