@@ -51,6 +51,10 @@ struct Context {
   /// Without it, computes get no control groups.
   std::optional<DelegatedGroup> delegated_group;
   asio::thread_pool control_group_pool{1};
+  /// For small writes to the data directory, in order. A disk that hangs blocks its thread.
+  asio::thread_pool file_pool{1};
+  /// Set while the periodic test write to the disk is outstanding.
+  std::optional<TimePoint> disk_check_start_time;
   /// While this is an error, the agent starts no compute and hands its primaries over.
   Status disk_status;
   /// Set on SIGTERM.

@@ -102,6 +102,8 @@ class AgentService : public node::Service {
   std::optional<node::DiskMonitor> disk_monitor_;
   /// Separate from the node's pool, so that waiting for etcd never delays a start.
   std::optional<asio::thread_pool> refresh_pool_;
+  /// Separate from the node's pool, whose threads may all wait for the disk that is checked.
+  std::optional<asio::thread_pool> disk_check_pool_;
   absl::flat_hash_map<TimelineId, SupervisorPtr> supervisors_;
   /// After SIGTERM, the tenants whose primary may still be stopping.
   absl::flat_hash_set<SupervisorPtr> stopping_tenants_;
@@ -147,6 +149,7 @@ Status AgentService::start(node::Node& node) {
   node.record.set_capacity_bytes(options_.compute_memory_bytes);
   settings_trial_.emplace(*context_);
   refresh_pool_.emplace(2);
+  disk_check_pool_.emplace(1);
   disk_monitor_.emplace(node);
   add_handlers(node);
   add_requirement_handlers(*node.router);
@@ -177,15 +180,17 @@ Task<> AgentService::stop() {
   for (const auto& [timeline, supervisor] : supervisors_) supervisor->shut_down(cause);
 
   co_await poll_until(ProcessReaper::is_idle, kExitTimeout);
-  if (const Status status = remove_tree(context_->computes_directory); !status.ok())
-    spdlog::warn("{}", status);
+  // This also waits for the stop report.
+  const Status status = co_await run_blocking(context_->file_pool.get_executor(),
+                                              [this] { return remove_tree(context_->computes_directory); });
+  if (!status.ok()) spdlog::warn("{}", status);
 }
 
 Task<> AgentService::stop_tenant(SupervisorPtr supervisor, Status cause) {
   co_await supervisor->settle_start(cause, Clock::now() + kStartSettlingTimeout);
   if (const auto primary = supervisor->get_primary(); primary && primary->is_serving()) {
-    const Status status =
-        co_await stop_primary_cleanly(&context_->node, primary, std::string(cause.message()));
+    const Status status = co_await stop_primary_cleanly(
+        &context_->node, primary, std::string(cause.message()), options_.stop_keeper_timeout);
     supervisor->end_primary(cause);
     if (!status.ok()) co_await record_unclean_stop(primary, status);
   }
@@ -207,9 +212,11 @@ Task<> AgentService::record_unclean_stop(std::shared_ptr<const Primary> primary,
 
 void AgentService::write_stop_report() {
   stop_report_.set_is_complete(stopping_tenants_.empty());
-  const Status status = write_message_file(context_->node.data_directory / node::kStopReportFile,
-                                           stop_report_, Durability::kUnsynced);
-  if (!status.ok()) spdlog::warn("{}", status);
+  asio::post(context_->file_pool, [path = context_->node.data_directory / node::kStopReportFile,
+                                   report = stop_report_] {
+    if (const Status status = write_message_file(path, report, Durability::kUnsynced); !status.ok())
+      spdlog::warn("{}", status);
+  });
 }
 
 void AgentService::add_handlers(node::Node& node) {
@@ -392,8 +399,10 @@ Task<StatusOr<proto::StopProgress>> AgentService::stop_primary(proto::StopPrimar
   }
   const consensus::DrainOptions drain{std::chrono::milliseconds(request.drain_timeout_ms()),
                                       request.is_optional()};
+  CleanStop::Conditions conditions{.is_final = request.is_final()};
+  if (request.has_usable_disk_bytes()) conditions.usable_disk_bytes = request.usable_disk_bytes();
   CO_ASSIGN_OR_RETURN(const std::optional<Lsn> stop_lsn,
-                      co_await primary->get_clean_stop()->request_stop(drain));
+                      co_await primary->get_clean_stop()->request_stop(drain, conditions));
   proto::StopProgress progress;
   progress.set_is_complete(stop_lsn.has_value());
   co_return progress;
@@ -600,15 +609,17 @@ Task<bool> AgentService::reclaim_disk_space(std::filesystem::path directory) {
 Task<> AgentService::run_disk_checks() {
   DiskGrowthTracker growth_tracker(context_->computes_directory, options_.min_free_disk_bytes);
   for (bool has_failed = false; !context_->is_stopping; co_await sleep_for(kDiskCheckInterval)) {
-    if (auto directory = co_await run_blocking(context_->node.blocking_executor,
+    if (auto directory = co_await run_blocking(disk_check_pool_->get_executor(),
                                                [&] { return growth_tracker.find_cause_of_shortage(); })) {
       if (co_await reclaim_disk_space(*std::move(directory))) has_failed = !context_->disk_status.ok();
     }
     // The higher threshold for a return keeps a compute from moving back and forth.
     const uint64_t required_bytes = options_.min_free_disk_bytes * (context_->disk_status.ok() ? 1 : 2);
-    Status status = co_await run_blocking(context_->node.blocking_executor, [&] {
+    context_->disk_check_start_time = Clock::now();
+    Status status = co_await run_blocking(disk_check_pool_->get_executor(), [&] {
       return check_disk(context_->node.data_directory, required_bytes);
     });
+    context_->disk_check_start_time.reset();
     status.Update(disk_monitor_->check_health());
     // One error is ignored: a query that fills the disk with temporary files fails and removes them.
     const bool had_failed = std::exchange(has_failed, !status.ok());

@@ -24,6 +24,8 @@ constexpr Duration kTermEndTimeout = 8s;
 constexpr Duration kHandoverRetryDelay = 1s;
 /// How long a drained agent waits for a moment at which its primary can move without interrupting a session.
 constexpr Duration kMaxHandoverDeferral = 1min;
+/// How long a draining agent leaves a requested start to the other candidates.
+constexpr Duration kLastResortDelay = 1s;
 constexpr Duration kBalancingRetryDelay = 30s;
 constexpr Duration kStartRetryDelay = 30s;
 constexpr Duration kRoleReadRetryDelay = 3s;
@@ -148,7 +150,7 @@ Task<StatusOr<proto::Writer>> TenantSupervisor::start_primary(Term replaces_term
   while (true) {
     CO_RETURN_IF_ERROR(shutdown_cause_);
     if (auto writer = find_serving_writer(replaces_term)) co_return *std::move(writer);
-    CO_RETURN_IF_ERROR(check_can_elect());
+    CO_RETURN_IF_ERROR(admit_start_request());
     if (start_error_count_ != initial_error_count && !starting_) {
       co_return make_error(
           absl::IsDataLoss(last_start_error_) ? StatusCode::kDataLoss : StatusCode::kUnavailable,
@@ -286,9 +288,16 @@ void TenantSupervisor::schedule_reconcile() {
 void TenantSupervisor::reconcile() {
   if (!shutdown_cause_.ok()) return;
   const absl::Cleanup release_spare = [this] { spare_.reset(); };
+  // A start could wait for a failed disk for 30 times its timeout. A full one may still suffice.
+  if (starting_ && !starting_->was_ready() && !context_.disk_status.ok() &&
+      !absl::IsResourceExhausted(context_.disk_status))
+    starting_->abandon(context_.disk_status);
   if (starting_) collect_starting_primary();
   if (running_) collect_running_primary();
-  if (consensus::find_ready_writer(get_view()) != nullptr) start_error_time_.reset();
+  if (consensus::find_ready_writer(get_view()) != nullptr) {
+    start_error_time_.reset();
+    drain_refusal_time_.reset();
+  }
   if (context_.is_stopping || is_moving_after_crash_) return;
   if (running_ || !replicas_.empty() || !environment_->get_error().ok()) start_environment_watch();
   if (should_hand_over() && !std::exchange(is_draining_, true)) {
@@ -410,7 +419,7 @@ void TenantSupervisor::launch_primary(consensus::SwapPolicy::Decision decision) 
     if (const auto self = weak_self.lock()) self->schedule_reconcile();
   };
   handlers.request_replacement = [weak_self](Term term, const std::string& reason) {
-    if (const auto self = weak_self.lock()) self->request_replacement(term, reason, {});
+    if (const auto self = weak_self.lock()) self->replace_own_primary(term, reason, {});
   };
   handlers.request_restart = [weak_self](Term term) {
     if (const auto self = weak_self.lock()) self->request_restart(term);
@@ -433,10 +442,37 @@ void TenantSupervisor::request_replacement(Term term, const std::string& reason,
   schedule_reconcile();
 }
 
+void TenantSupervisor::replace_own_primary(Term term, const std::string& reason,
+                                           consensus::DrainOptions drain) {
+  request_replacement(term, reason, drain);
+  if (drain.is_optional || !running_ || running_->get_term() != term) return;
+  own_request_time_ = Clock::now();
+  if (!std::exchange(is_watching_local_replacement_, true))
+    spawn(context_.node.executor, hand_over_after_local_failure(shared_from_this(), reason, drain));
+}
+
+Task<> TenantSupervisor::hand_over_after_local_failure(std::shared_ptr<TenantSupervisor> self,
+                                                       std::string reason, consensus::DrainOptions drain) {
+  const absl::Cleanup end_watch = [&] { self->is_watching_local_replacement_ = false; };
+  const uint64_t initial_error_count = self->start_error_count_;
+  const std::shared_ptr<const Primary> primary = self->running_;
+  const auto has_failed = [&] { return self->start_error_count_ != initial_error_count; };
+  const auto is_replaced = [&] {
+    return !primary || self->running_ != primary || (self->starting_ && self->starting_->get_term());
+  };
+  co_await self->changed_.wait_until([&] { return is_replaced() || has_failed(); },
+                                     Clock::now() + self->context_.policy_options.start_timeout);
+  if (is_replaced() || Clock::now() >= self->own_request_time_ + kRequestLifetime) co_return;
+  // A primary that only needs a restart still serves, and a successor avoids no failure but a lack of
+  // resources.
+  if (drain.timeout > 0s && !(has_failed() && absl::IsResourceExhausted(self->last_start_error_))) co_return;
+  co_await hand_over_primary(&self->context_.node, primary, std::move(reason), drain);
+}
+
 void TenantSupervisor::request_restart(Term term) {
   if (settings_fallback_.select_settings(Clock::now())) return;
   // No operator waits for another try of settings that have failed.
-  request_replacement(
+  replace_own_primary(
       term, "a changed parameter needs a restart",
       settings_fallback_.get_error().ok() ? consensus::kForcedDrain : consensus::kOptionalDrain);
 }
@@ -473,13 +509,23 @@ std::optional<proto::Writer> TenantSupervisor::find_serving_writer(Term replaces
   return Term(writer->term()) > ended_term_ ? std::optional(*writer) : std::nullopt;
 }
 
-Status TenantSupervisor::check_can_elect() const {
+Status TenantSupervisor::admit_start_request() {
+  Status status = check_can_elect();
+  if (status.ok() || consensus::find_ready_writer(get_view()) != nullptr ||
+      !check_can_elect(/*is_last_resort=*/true).ok())
+    return status;
+  if (!drain_refusal_time_) drain_refusal_time_ = Clock::now();
+  return Clock::now() >= *drain_refusal_time_ + kLastResortDelay ? OkStatus() : status;
+}
+
+Status TenantSupervisor::check_can_elect(bool is_last_resort) const {
   if (!context_.disk_status.ok()) {
     return make_error(StatusCode::kUnavailable, "{} cannot run computes: {}", context_.node.get_id(),
                       context_.disk_status);
   }
   const catalog::NodePtr agent = context_.node.catalog->find_node(context_.node.get_id());
-  const bool is_draining = agent && agent->is_draining() && !list_successors(context_.node, *tenant_).empty();
+  const bool is_draining =
+      !is_last_resort && agent && agent->is_draining() && !list_successors(context_.node, *tenant_).empty();
   if (is_candidate() && !is_draining && !context_.is_stopping) return OkStatus();
   return make_error(
       StatusCode::kUnavailable, "{} is {}", context_.node.get_id(),

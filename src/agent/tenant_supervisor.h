@@ -68,6 +68,10 @@ class TenantSupervisor : public std::enable_shared_from_this<TenantSupervisor> {
   static Task<> move_after_crash(std::shared_ptr<TenantSupervisor> self, Task<> move);
   void launch_primary(consensus::SwapPolicy::Decision decision);
   void request_replacement(Term term, const std::string& reason, consensus::DrainOptions drain);
+  /// Requests a replacement of the running primary here, and from a successor if that fails.
+  void replace_own_primary(Term term, const std::string& reason, consensus::DrainOptions drain);
+  static Task<> hand_over_after_local_failure(std::shared_ptr<TenantSupervisor> self, std::string reason,
+                                              consensus::DrainOptions drain);
   void request_restart(Term term);
   void update_replicas();
 
@@ -75,7 +79,9 @@ class TenantSupervisor : public std::enable_shared_from_this<TenantSupervisor> {
   [[nodiscard]] bool is_candidate() const;
   [[nodiscard]] bool should_hand_over() const;
   [[nodiscard]] std::optional<proto::Writer> find_serving_writer(Term replaces_term) const;
-  [[nodiscard]] Status check_can_elect() const;
+  [[nodiscard]] Status check_can_elect(bool is_last_resort = false) const;
+  /// Like check_can_elect, but a draining agent accepts a tenant that no other candidate has started.
+  Status admit_start_request();
   static Task<> drain_primary(std::shared_ptr<TenantSupervisor> self);
   void set_start_error_time();
   /// Nothing else repeats the start of a suspended tenant without a client, so its error would become
@@ -129,6 +135,11 @@ class TenantSupervisor : public std::enable_shared_from_this<TenantSupervisor> {
     TimePoint time;
   } writer_origin_;
   double wal_bytes_per_second_ = 0;
+  /// When replace_own_primary was last called.
+  TimePoint own_request_time_;
+  bool is_watching_local_replacement_ = false;
+  /// When this agent first refused a start because it is draining. Unset if a primary has been ready since.
+  std::optional<TimePoint> drain_refusal_time_;
   bool is_reconcile_scheduled_ = false;
   bool is_draining_ = false;
   bool is_watching_environment_ = false;

@@ -12,20 +12,37 @@ constexpr Duration kMaxBaselineAge = 30s;
 constexpr uint64_t kBaselineFactor = 3;
 constexpr uint64_t kStatBlockBytes = 512;
 
+bool is_cache_file(const fs::path& path) { return path.filename().native().starts_with("baton.cache."); }
+
+uint64_t measure_file_bytes(const fs::path& path) {
+  struct stat attributes{};
+  return lstat(path.c_str(), &attributes) == 0 ? attributes.st_blocks * kStatBlockBytes : 0;
+}
+
 /// Omits the file cache, which shrinks by itself before the disk is short.
 uint64_t measure_allocated_bytes(const fs::path& directory) {
   uint64_t size_bytes = 0;
   std::error_code error;
   for (fs::recursive_directory_iterator file(directory, error), end; file != end; file.increment(error)) {
-    struct stat attributes{};
-    if (!file->path().filename().native().starts_with("baton.cache.") &&
-        lstat(file->path().c_str(), &attributes) == 0)
-      size_bytes += attributes.st_blocks * kStatBlockBytes;
+    if (!is_cache_file(file->path())) size_bytes += measure_file_bytes(file->path());
   }
   return size_bytes;
 }
 
 }  // namespace
+
+uint64_t measure_usable_disk_bytes(const fs::path& computes_directory, uint64_t min_free_bytes) {
+  std::error_code error;
+  uint64_t size_bytes = fs::space(computes_directory, error).available;
+  if (error) return 0;
+  for (fs::directory_iterator compute(computes_directory, error), end; compute != end;
+       compute.increment(error)) {
+    for (fs::directory_iterator file(compute->path(), error); file != end; file.increment(error)) {
+      if (is_cache_file(file->path())) size_bytes += measure_file_bytes(file->path());
+    }
+  }
+  return size_bytes - std::min(size_bytes, kBaselineFactor * min_free_bytes);
+}
 
 DiskGrowthTracker::Sizes DiskGrowthTracker::measure_directories() const {
   Sizes sizes;

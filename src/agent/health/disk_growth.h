@@ -8,6 +8,10 @@
 
 namespace baton::agent {
 
+/// Returns how much the computes in `computes_directory` can add before their statements fail. It includes
+/// their file caches, which shrink by themselves. Blocks.
+uint64_t measure_usable_disk_bytes(const std::filesystem::path& computes_directory, uint64_t min_free_bytes);
+
 /// Finds the compute whose files have used up the agent's disk. The largest one may have had its size for
 /// long, so the sizes are compared with a baseline from before the shortage. One thread at a time calls it.
 class DiskGrowthTracker {

@@ -29,6 +29,7 @@ constexpr Duration kReadinessPollInterval = 1ms;
 constexpr Duration kSlowReadinessPollInterval = 10ms;
 constexpr int kFastReadinessPollCount = 500;
 constexpr const char* kAuthorityFile = "authority.crt";
+constexpr const char* kSpecFile = "baton.spec";
 constexpr int kPidFileStatusLine = 8;
 constexpr Duration kRemovalDelay = 200ms;
 constexpr int kRemovalAttemptCount = 10;
@@ -68,6 +69,9 @@ Compute::Compute(Context& context, catalog::TenantPtr tenant, ReservationPtr res
             .is_replica = is_replica,
             .fallback_settings = std::move(fallback_settings)};
   directory_ = context.computes_directory / fmt::format("{}-{}", timeline, name);
+  file_writer_ = std::make_shared<FileWriter>(context, directory_, [this](const FileWriter::Files& files) {
+    if (is_ready_ && files.contains(kSpecFile)) send_signal(SIGHUP);
+  });
 
   spec_.set_is_placeholder(true);
   spec_.set_timeline(timeline.value);
@@ -80,6 +84,7 @@ Compute::Compute(Context& context, catalog::TenantPtr tenant, ReservationPtr res
 }
 
 Compute::~Compute() {
+  file_writer_->close();
   send_signal(SIGKILL);
   spawn(context_.node.executor, remove_data_directory(context_.node.blocking_executor, directory_));
 }
@@ -94,10 +99,10 @@ void Compute::prestart_as_spare() {
   prestart();
 }
 
-Status Compute::update_spare(const std::string& warm_cache_plan) {
-  if (!is_at_gate_ || !spec_.preallocates_buffers() || warm_cache_plan.empty()) return OkStatus();
-  RETURN_IF_ERROR(write_changed_files());
-  return replace_file(kWarmCachePlanFile, warm_cache_plan);
+void Compute::update_spare(const std::string& warm_cache_plan) {
+  if (!is_at_gate_ || !spec_.preallocates_buffers() || warm_cache_plan.empty()) return;
+  queue_changed_files();
+  file_writer_->queue_files({{kWarmCachePlanFile, warm_cache_plan}});
 }
 
 Task<Status> Compute::wait_for_start_gate(TimePoint deadline) {
@@ -172,8 +177,7 @@ PrimaryLimits Compute::find_exceeded_limits() const {
 }
 
 Task<Status> Compute::start(TimePoint deadline) {
-  CO_RETURN_IF_ERROR(end_cause_);
-  CO_RETURN_IF_ERROR(write_changed_files());
+  CO_RETURN_IF_ERROR(co_await write_changed_files());
   spawn(context_.node.executor, refresh_hosts_file(weak_from_this()));
   if (is_replica()) {
     CO_RETURN_IF_ERROR(spawn_postmaster(-1));
@@ -220,6 +224,7 @@ void Compute::kill(const Status& cause) {
   if (!end_cause_.ok()) return;
   end_cause_ = cause;
   send_signal(SIGKILL);
+  file_writer_->close();
   reservation_.reset();
   gate_reached_.notify_all();
   if (handle_end_) std::exchange(handle_end_, nullptr)(end_cause_);
@@ -238,10 +243,7 @@ void Compute::update_tenant(catalog::TenantPtr tenant) {
   tenant_ = std::move(tenant);
   update_group_limits();
   // `start` catches up on changes, because SIGHUP terminates a postmaster that has no handler yet.
-  if (!is_ready_ || !end_cause_.ok()) return;
-  if (const Status status = write_changed_files(); !status.ok()) {
-    spdlog::warn("{}: cannot update the configuration: {}", get_label(), status);
-  }
+  if (is_ready_ && end_cause_.ok()) queue_changed_files();
 }
 
 void Compute::set_minimums(PrimaryLimits limits) {
@@ -315,7 +317,7 @@ Task<> Compute::run_to_start_gate(std::shared_ptr<Compute> self) {
   if (asio::local::connect_pair(self->gate_, child_socket, error))
     status.Update(make_errno_error(error.value(), "cannot create a socket pair"));
   status.Update(self->end_cause_);
-  if (status.ok()) status = self->write_changed_files();
+  if (status.ok()) status = co_await self->write_changed_files();
   if (status.ok()) status = self->spawn_postmaster(child_socket.native_handle());
   if (!status.ok()) {
     self->kill(status);
@@ -385,7 +387,14 @@ void Compute::update_group_limits() const {
   group_->set_limits(catalog::get_cpu_weight(*tenant_), limit_bytes);
 }
 
-Status Compute::write_changed_files() {
+Task<Status> Compute::write_changed_files() {
+  // The tenant can change during a write.
+  for (queue_changed_files(); !file_writer_->is_idle(); queue_changed_files())
+    CO_RETURN_IF_ERROR(co_await file_writer_->wait_for_writes());
+  co_return end_cause_;
+}
+
+void Compute::queue_changed_files() {
   if (tenant_->keepers().generation() >= spec_.keepers().generation())
     *spec_.mutable_keepers() = tenant_->keepers();
   spec_.set_has_replicas(!tenant_->replica_agents().empty());
@@ -394,23 +403,21 @@ Status Compute::write_changed_files() {
   for (proto::ShardRoute& route : make_shard_routes(*context_.node.catalog, *tenant_)) {
     *spec_.add_shards() = std::move(route);
   }
-  RETURN_IF_ERROR(write_hosts_file());
+  queue_hosts_file();
   std::string spec = encode_stored_message(spec_);
   std::string configuration = catalog::render_configuration(make_compute_parameters(*tenant_, local_));
   // A postmaster that has read its configuration can be told of a new one only once it is ready.
   if (is_running_ && !is_ready_) configuration = written_configuration_;
-  if (spec == written_spec_ && configuration == written_configuration_) return OkStatus();
-  RETURN_IF_ERROR(replace_file("baton.spec", spec));
+  if (spec == written_spec_ && configuration == written_configuration_) return;
   if (configuration != written_configuration_) ++configuration_version_;
-  RETURN_IF_ERROR(replace_file("postgresql.conf", fmt::format("{}baton.configuration_version = {}\n",
-                                                              configuration, configuration_version_)));
+  file_writer_->queue_files({{kSpecFile, spec},
+                             {"postgresql.conf", fmt::format("{}baton.configuration_version = {}\n",
+                                                             configuration, configuration_version_)}});
   written_spec_ = std::move(spec);
   written_configuration_ = std::move(configuration);
-  if (is_ready_) send_signal(SIGHUP);
-  return OkStatus();
 }
 
-Status Compute::write_hosts_file() {
+void Compute::queue_hosts_file() {
   std::set<std::string> hosts;
   const auto add_hosts = [&](const auto& nodes) {
     for (const proto::NodeAddress& node : nodes) {
@@ -423,10 +430,9 @@ Status Compute::write_hosts_file() {
   add_hosts(spec_.keepers().learners());
   for (const proto::ShardRoute& route : spec_.shards()) add_hosts(route.pageservers());
   std::string content = render_hosts_file(hosts, kMaxHostLookupAge);
-  if (content == written_hosts_) return OkStatus();
-  RETURN_IF_ERROR(replace_file("baton.hosts", content));
+  if (content == written_hosts_) return;
+  file_writer_->queue_files({{"baton.hosts", content}});
   written_hosts_ = std::move(content);
-  return OkStatus();
 }
 
 Task<> Compute::refresh_hosts_file(std::weak_ptr<Compute> weak_self) {
@@ -435,18 +441,8 @@ Task<> Compute::refresh_hosts_file(std::weak_ptr<Compute> weak_self) {
     co_await sleep_for(interval);
     const auto self = weak_self.lock();
     if (!self || !self->end_cause_.ok()) co_return;
-    if (const Status status = self->write_hosts_file(); !status.ok())
-      spdlog::warn("{}: cannot update the addresses of host names: {}", self->get_label(), status);
+    self->queue_hosts_file();
   }
-}
-
-Status Compute::replace_file(const std::string& name, const std::string& content) const {
-  // The file gets its final name only once the compute's user can read it.
-  const fs::path new_path = directory_ / (name + ".new");
-  RETURN_IF_ERROR(write_file_atomically(new_path, content, Durability::kUnsynced));
-  RETURN_IF_ERROR(context_.runtime.transfer_ownership(new_path));
-  if (rename(new_path.c_str(), (directory_ / name).c_str()) == 0) return OkStatus();
-  return make_errno_error(errno, "cannot rename " + new_path.string());
 }
 
 bool Compute::is_postmaster_ready() const {

@@ -8,6 +8,7 @@
 
 #include "agent/context.h"
 #include "agent/process/compute_configuration.h"
+#include "agent/process/file_writer.h"
 #include "agent/process/gateway_client.h"
 #include "agent/sql_connection.h"
 #include "protocol/agent.pb.h"
@@ -40,10 +41,11 @@ class Compute : public std::enable_shared_from_this<Compute> {
   /// The same for a long wait, during which the postmaster allocates its buffers if the memory budget allows.
   void prestart_as_spare();
   /// Tells a spare the current routes and, if it has the memory, which pages to keep warm.
-  Status update_spare(const std::string& warm_cache_plan);
+  void update_spare(const std::string& warm_cache_plan);
   /// Call it before prestart. The default is the tenant's log.
   void set_log_descriptor(int descriptor) { log_descriptor_ = descriptor; }
   Task<Status> wait_for_start_gate(TimePoint deadline = TimePoint::max());
+  [[nodiscard]] bool has_reached_start_gate() const { return is_at_gate_; }
   /// Whether a prestarted compute is alive and has the parameters that `tenant` calls for.
   [[nodiscard]] bool can_serve(const proto::TenantRecord& tenant) const;
 
@@ -61,7 +63,8 @@ class Compute : public std::enable_shared_from_this<Compute> {
   void kill(const Status& cause);
   void send_signal(int signal_number) const;
 
-  /// Rewrites the configuration and the spec from the catalog, and has the postmaster reload what changed.
+  /// In the background, rewrites the configuration and the spec from the catalog, and has the postmaster
+  /// reload what changed.
   void update_tenant(catalog::TenantPtr tenant);
   /// The parameters are at least `limits`.
   void set_minimums(PrimaryLimits limits);
@@ -107,13 +110,14 @@ class Compute : public std::enable_shared_from_this<Compute> {
   static Task<> run_to_start_gate(std::shared_ptr<Compute> self);
   [[nodiscard]] Status create_directory() const;
   Status spawn_postmaster(int input_descriptor);
-  Status write_changed_files();
+  void queue_changed_files();
+  /// Returns once the files are current.
+  Task<Status> write_changed_files();
   /// Gives the compute the addresses of its keepers' and page servers' host names.
-  Status write_hosts_file();
+  void queue_hosts_file();
   static Task<> refresh_hosts_file(std::weak_ptr<Compute> weak_self);
   void update_group_limits() const;
   void send_lease_byte(char byte);
-  Status replace_file(const std::string& name, const std::string& content) const;
   [[nodiscard]] bool is_postmaster_ready() const;
 
   Context& context_;
@@ -125,6 +129,7 @@ class Compute : public std::enable_shared_from_this<Compute> {
   LocalParameters local_;
   proto::ComputeSpec spec_;
   std::filesystem::path directory_;
+  std::shared_ptr<FileWriter> file_writer_;
   std::string written_configuration_;
   std::string written_spec_;
   std::string written_hosts_;

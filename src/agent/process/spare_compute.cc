@@ -10,7 +10,8 @@ Status SpareCompute::renew(catalog::TenantPtr tenant, std::optional<uint64_t> de
   if (compute_) {
     compute_->update_tenant(std::move(tenant));
     compute_->resize_reservation(request.buffers_bytes());
-    return compute_->update_spare(request.warm_cache_plan());
+    compute_->update_spare(request.warm_cache_plan());
+    return OkStatus();
   }
   const std::optional<uint64_t> buffers_bytes = find_initial_buffers_bytes(*tenant);
   ASSIGN_OR_RETURN(auto reservation,

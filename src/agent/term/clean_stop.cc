@@ -1,5 +1,6 @@
 #include "agent/term/clean_stop.h"
 
+#include "agent/health/disk_growth.h"
 #include "log_client/log_reader.h"
 
 namespace baton::agent {
@@ -18,11 +19,13 @@ constexpr const char* kUninterruptibleProcessMessage =
     "a process has not ended, and replacing the primary now would empty its unlogged tables";
 
 /// Waits for a process that made the previous stop fail, while the primary still serves its sessions.
-Task<StatusOr<proto::ControlStatus>> measure_stoppable_compute(SqlConnection* connection) {
+Task<StatusOr<proto::ControlStatus>> measure_stoppable_compute(SqlConnection* connection,
+                                                               bool can_pause_process) {
   for (const TimePoint deadline = Clock::now() + kProcessExitTimeout;;) {
     CO_ASSIGN_OR_RETURN(proto::ControlStatus measurement,
                         co_await connection->run_control_command(proto::MEASURE_UNLOGGED_RELATIONS));
-    if (!measurement.has_unlogged_relations() || !measurement.has_uninterruptible_process())
+    if (can_pause_process || !measurement.has_unlogged_relations() ||
+        !measurement.has_uninterruptible_process())
       co_return measurement;
     if (Clock::now() >= deadline) co_return absl::DataLossError(kUninterruptibleProcessMessage);
     co_await sleep_for(kProcessCheckInterval);
@@ -38,14 +41,14 @@ CleanStop::CleanStop(Context& context, std::shared_ptr<Compute> compute)
                   [this](int interval_count) { return handle_stall(interval_count); }),
       changed_(context.node.executor) {}
 
-Task<StatusOr<std::optional<Lsn>>> CleanStop::request_stop(Mode mode) {
+Task<StatusOr<std::optional<Lsn>>> CleanStop::request_stop(Mode mode, Conditions conditions) {
   const auto self = shared_from_this();
   const TimePoint deadline = Clock::now() + kReplyDelay;
   const auto can_join = [&] { return !attempt_ || (attempt_->mode == mode && !is_resuming_); };
   if (!co_await changed_.wait_until(can_join, deadline)) co_return std::nullopt;
   // An attempt on an ended compute would fail, and replace the result of the stop that ended it.
   if (!attempt_) CO_RETURN_IF_ERROR(compute_->get_end_cause());
-  const std::shared_ptr<Attempt> attempt = attempt_ ? attempt_ : std::make_shared<Attempt>(mode);
+  const std::shared_ptr<Attempt> attempt = attempt_ ? attempt_ : std::make_shared<Attempt>(mode, conditions);
   attempt->lease_expiry = deadline + kLeaseDuration;
   if (!std::exchange(attempt_, attempt)) spawn(context_.node.executor, run_attempt(self));
   if (!co_await changed_.wait_until([&] { return attempt->result.has_value(); }, deadline))
@@ -61,7 +64,7 @@ Task<> CleanStop::run_attempt(std::shared_ptr<CleanStop> self) {
         Compute::renew_lease(self->compute_, [self, renewed_attempt = self->attempt_](const Compute&) {
           return self->attempt_ == renewed_attempt;
         }));
-  attempt.result = co_await self->stop_compute(attempt.mode);
+  attempt.result = co_await self->stop_compute(attempt.mode, attempt.conditions);
   self->is_complete_ = attempt.result->ok();
   self->changed_.notify_all();
   while (attempt.result->ok() && is_running() && Clock::now() < attempt.lease_expiry)
@@ -99,9 +102,26 @@ bool CleanStop::is_waiting_for_keepers() const {
   return Clock::now() < attempt_->quorum_failure_time + context_.hang_timeout;
 }
 
-Task<StatusOr<Lsn>> CleanStop::stop_compute(Mode mode) {
+Task<Status> CleanStop::check_successor_disk(proto::ControlStatus measurement, uint64_t successor_bytes) {
+  uint64_t required_bytes = measurement.unlogged_bytes();
+  if (required_bytes + measurement.remote_unlogged_bytes() <= successor_bytes) co_return OkStatus();
+  // What does not fit on this machine either is no reason to stay.
+  required_bytes += std::min(
+      measurement.remote_unlogged_bytes(), co_await run_blocking(context_.node.blocking_executor, [this] {
+        return measure_usable_disk_bytes(context_.computes_directory, context_.min_free_disk_bytes);
+      }));
+  if (required_bytes <= successor_bytes) co_return OkStatus();
+  co_return make_error(StatusCode::kResourceExhausted,
+                       "the unlogged tables need {} MiB, but the successor's disk has only {} MiB for them",
+                       (required_bytes + kMiB - 1) / kMiB, successor_bytes / kMiB);
+}
+
+Task<StatusOr<Lsn>> CleanStop::stop_compute(Mode mode, Conditions conditions) {
+  const bool is_final = mode && (conditions.is_final || context_.is_stopping);
   CO_ASSIGN_OR_RETURN(const proto::ControlStatus measurement,
-                      co_await measure_stoppable_compute(&connection_));
+                      co_await measure_stoppable_compute(&connection_, is_final && !has_pause_failed_));
+  if (conditions.usable_disk_bytes)
+    CO_RETURN_IF_ERROR(co_await check_successor_disk(measurement, *conditions.usable_disk_bytes));
   if (measurement.unlogged_bytes() > kMaxOptionalUnloggedBytes && (!mode || mode->is_optional)) {
     co_return make_error(StatusCode::kResourceExhausted, "the unlogged relations in use exceed {} MiB",
                          kMaxOptionalUnloggedBytes / kMiB);
@@ -117,9 +137,10 @@ Task<StatusOr<Lsn>> CleanStop::stop_compute(Mode mode) {
   if (absl::IsAborted(drain_status)) co_return absl::FailedPreconditionError(drain_status.message());
   CO_RETURN_IF_ERROR(drain_status);
   has_sent_stop_ = true;
-  CO_ASSIGN_OR_RETURN(
-      const proto::ControlStatus status,
-      co_await connection_.run_control_command(mode ? proto::STOP_CLEANLY : proto::STOP_CLEANLY_IF_IDLE));
+  const proto::ControlCommand command =
+      is_final ? proto::STOP_CLEANLY_BEFORE_END : (mode ? proto::STOP_CLEANLY : proto::STOP_CLEANLY_IF_IDLE);
+  CO_ASSIGN_OR_RETURN(const proto::ControlStatus status, co_await connection_.run_control_command(command));
+  has_pause_failed_ = is_final && !status.is_stopped();
   if (!status.is_stopped() && mode) {
     // A session may have created the first unlogged relation during the drain.
     CO_ASSIGN_OR_RETURN(const proto::ControlStatus final_measurement,

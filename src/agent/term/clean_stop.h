@@ -16,15 +16,22 @@ class CleanStop : public std::enable_shared_from_this<CleanStop> {
   /// Unset for a suspension, which stops only a compute without active sessions.
   using Mode = std::optional<consensus::DrainOptions>;
 
+  /// As in proto::StopPrimaryRequest. They apply if the request begins a stop.
+  struct Conditions {
+    std::optional<uint64_t> usable_disk_bytes;
+    bool is_final;
+  };
+
   /// The longest wait of request_stop.
   static constexpr Duration kReplyDelay = 250ms;
 
   CleanStop(Context& context, std::shared_ptr<Compute> compute);
 
   /// Begins a stop or renews it, and waits briefly. Returns the final flush position, or nullopt while the
-  /// stop is in progress. FailedPrecondition means that `mode` does not permit a stop now, and DataLoss that
-  /// a busy process keeps the compute from saving its unlogged relations.
-  Task<StatusOr<std::optional<Lsn>>> request_stop(Mode mode);
+  /// stop is in progress. FailedPrecondition means that `mode` does not permit a stop now, DataLoss that
+  /// a busy process keeps the compute from saving its unlogged relations, and ResourceExhausted that they are
+  /// too large.
+  Task<StatusOr<std::optional<Lsn>>> request_stop(Mode mode, Conditions conditions = {});
 
   /// Whether a stop has begun and has neither finished nor stalled.
   [[nodiscard]] bool is_in_progress() const { return attempt_ && !attempt_->result; }
@@ -35,6 +42,7 @@ class CleanStop : public std::enable_shared_from_this<CleanStop> {
  private:
   struct Attempt {
     Mode mode;
+    Conditions conditions;
     TimePoint lease_expiry;
     std::optional<StatusOr<Lsn>> result;
     bool has_notified_successor = false;
@@ -44,7 +52,8 @@ class CleanStop : public std::enable_shared_from_this<CleanStop> {
 
   static Task<> run_attempt(std::shared_ptr<CleanStop> self);
   static Task<> watch_keepers(std::shared_ptr<CleanStop> self, std::shared_ptr<Attempt> attempt);
-  Task<StatusOr<Lsn>> stop_compute(Mode mode);
+  Task<StatusOr<Lsn>> stop_compute(Mode mode, Conditions conditions);
+  Task<Status> check_successor_disk(proto::ControlStatus measurement, uint64_t successor_bytes);
   Task<Status> resume_compute();
   [[nodiscard]] bool is_waiting_for_keepers() const;
   Status handle_stall(int interval_count);
@@ -55,6 +64,8 @@ class CleanStop : public std::enable_shared_from_this<CleanStop> {
   SqlConnection connection_;
   std::shared_ptr<Attempt> attempt_;
   bool has_sent_stop_ = false;
+  /// The last stop could not pause a process.
+  bool has_pause_failed_ = false;
   bool is_resuming_ = false;
   bool is_complete_ = false;
   AsyncCondition changed_;

@@ -107,11 +107,18 @@ Task<> move_crashed_primary(node::Node* node, catalog::TenantPtr tenant, Term te
 }
 
 Task<Status> stop_primary_cleanly(node::Node* node, std::shared_ptr<const Primary> primary,
-                                  std::string reason) {
+                                  std::string reason, Duration process_timeout) {
+  const TimePoint process_deadline = Clock::now() + process_timeout;
   co_await hand_over_primary(node, primary, std::move(reason), consensus::kForcedDrain);
   const std::shared_ptr<CleanStop> clean_stop = primary->get_clean_stop();
   for (TimePoint deadline = Clock::now() + kBlockedStopTimeout; primary->is_serving();) {
     const StatusOr<std::optional<Lsn>> stop_lsn = co_await clean_stop->request_stop(consensus::kForcedDrain);
+    if (absl::IsDataLoss(stop_lsn.status()) && Clock::now() < process_deadline) {
+      deadline = Clock::now() + kBlockedStopTimeout;
+      // The failed stop resumes the compute first.
+      co_await sleep_for(CleanStop::kReplyDelay);
+      continue;
+    }
     // A suspension may have stopped the compute meanwhile.
     if (!stop_lsn.ok()) co_return clean_stop->is_complete() ? OkStatus() : stop_lsn.status();
     if (*stop_lsn) co_return OkStatus();

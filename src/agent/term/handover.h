@@ -16,9 +16,10 @@ Task<> hand_over_primary(node::Node* node, std::shared_ptr<const Primary> primar
                          consensus::DrainOptions drain);
 
 /// Hands `primary` over, or without a successor stops it cleanly in place; the caller must then end it at
-/// once. Takes as long as the stop makes progress. After an error, the next term starts as after a crash.
+/// once. Takes as long as the stop makes progress, and waits up to `process_timeout` for a process that keeps
+/// it from saving unlogged relations. After an error, the next term starts as after a crash.
 Task<Status> stop_primary_cleanly(node::Node* node, std::shared_ptr<const Primary> primary,
-                                  std::string reason);
+                                  std::string reason, Duration process_timeout);
 
 /// Runs until `primary` ends, and hands it over if this machine reaches no page server but a
 /// successor does. An outage of the page servers themselves causes no swap. `report_access` gets OK after

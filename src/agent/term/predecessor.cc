@@ -1,5 +1,6 @@
 #include "agent/term/predecessor.h"
 
+#include "agent/health/disk_growth.h"
 #include "agent/term/clean_stop.h"
 #include "agent/term/pageserver_client.h"
 #include "common/file.h"
@@ -27,7 +28,7 @@ bool has_term_ended(const consensus::QuorumView& view, Term term) {
 
 /// Returns whether the stop is complete.
 Task<StatusOr<bool>> request_stop(Context* context, TimelineId timeline, Term replaces_term,
-                                  consensus::DrainOptions drain) {
+                                  consensus::DrainOptions drain, uint64_t usable_disk_bytes) {
   const consensus::QuorumView* view = context->watcher.find_view(timeline);
   const proto::Writer* writer = view == nullptr ? nullptr : consensus::find_ready_writer(*view);
   if (writer == nullptr || Term(writer->term()) > replaces_term)
@@ -39,6 +40,9 @@ Task<StatusOr<bool>> request_stop(Context* context, TimelineId timeline, Term re
   request.set_term(writer->term());
   request.set_drain_timeout_ms(to_milliseconds(drain.timeout));
   request.set_is_optional(drain.is_optional);
+  // A local predecessor frees its files, and an urgent swap goes on after a refusal.
+  if (writer->agent_id() != context->node.get_id() && drain.timeout > consensus::kUrgentDrain.timeout)
+    request.set_usable_disk_bytes(usable_disk_bytes);
   CO_ASSIGN_OR_RETURN(const auto progress,
                       co_await context->node.client->call<proto::StopProgress>(
                           agent->node().address(), request,
@@ -75,10 +79,17 @@ Task<StatusOr<Term>> stop_predecessor(Context* context, catalog::TenantPtr tenan
   const consensus::DrainOptions& drain = decision->drain;
   TimePoint urgent_deadline = TimePoint::max();
   TimePoint retry_deadline = TimePoint::max();
+  uint64_t usable_disk_bytes = 0;
+  if (drain.timeout > consensus::kUrgentDrain.timeout) {
+    usable_disk_bytes = co_await run_blocking(context->node.blocking_executor, [context] {
+      return measure_usable_disk_bytes(context->computes_directory, context->min_free_disk_bytes);
+    });
+  }
   while (drain.timeout > 0s && Clock::now() < urgent_deadline) {
     if (drain == consensus::kUrgentDrain)
       urgent_deadline = std::min(urgent_deadline, Clock::now() + 3 * drain.timeout);
-    const StatusOr<bool> is_complete = co_await request_stop(context, timeline, term, drain);
+    const StatusOr<bool> is_complete =
+        co_await request_stop(context, timeline, term, drain, usable_disk_bytes);
     if (is_complete.ok()) {
       if (*is_complete) break;
       continue;
@@ -88,7 +99,7 @@ Task<StatusOr<Term>> stop_predecessor(Context* context, catalog::TenantPtr tenan
     if (view == nullptr) co_return error;
     if (drain.timeout <= consensus::kUrgentDrain.timeout) break;
     if (has_term_ended(*view, term)) co_return Term();
-    if (drain.is_optional || absl::IsDataLoss(error)) co_return error;
+    if (drain.is_optional || absl::IsDataLoss(error) || absl::IsResourceExhausted(error)) co_return error;
 
     if (retry_deadline == TimePoint::max()) {
       spdlog::warn("{}: {}", tenant->name(), error);

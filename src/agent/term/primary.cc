@@ -22,6 +22,9 @@ constexpr Duration kSwapNoticeInterval = 500ms;
 constexpr Duration kFirstRequestsDuration = 2s;
 constexpr Duration kRepublishTimeout = 400ms;
 constexpr Duration kCredentialsPublicationTimeout = 2s;
+/// While a test write has been outstanding for this long, a start makes no progress.
+constexpr Duration kDiskStallTimeout = 1s;
+constexpr int kProgressChecksPerTimeout = 8;
 
 /// Uses its own connection, because a keeper sends every acknowledgement to all attached connections.
 Task<StatusOr<proto::LogState>> call_attach(rpc::Credential credential, std::string address,
@@ -124,8 +127,9 @@ Task<Status> Primary::start_term() {
   // An election that replaces no live writer may be refused, so it comes before the costly prestart.
   if (parameters_.decision.is_planned) {
     compute_->prestart();
-    CO_RETURN_IF_ERROR(
-        co_await compute_->wait_for_start_gate(Clock::now() + parameters_.decision.start_timeout));
+    spawn(context_.node.executor, watch_prestart_progress(shared_from_this()));
+    CO_RETURN_IF_ERROR(co_await compute_->wait_for_start_gate(
+        Clock::now() + consensus::TermSequence::kMaxStartTimeoutCount * parameters_.decision.start_timeout));
     if (end_cause_) co_return *end_cause_;
     record_step("prestart");
     // Waiting for the old primary's transactions must not delay other starts.
@@ -150,13 +154,30 @@ Task<Status> Primary::start_term() {
   co_return co_await driver_->wait_for_phase(Phase::kReady);
 }
 
+bool Primary::can_compute_progress() const {
+  const std::optional<TimePoint>& check_time = context_.disk_check_start_time;
+  return (!check_time || Clock::now() < *check_time + kDiskStallTimeout) && !compute_->has_stopped_process();
+}
+
+Task<> Primary::watch_prestart_progress(std::shared_ptr<Primary> self) {
+  const Duration timeout = self->parameters_.decision.start_timeout;
+  for (TimePoint progress_time = Clock::now();
+       !self->end_cause_ && !self->driver_ && !self->compute_->has_reached_start_gate();
+       co_await sleep_for(self->context_.policy_options.start_timeout / kProgressChecksPerTimeout)) {
+    if (self->can_compute_progress()) progress_time = Clock::now();
+    if (Clock::now() >= progress_time + timeout)
+      self->compute_->kill(
+          absl::DeadlineExceededError("the postmaster did not initialize its shared memory in time"));
+  }
+}
+
 /// A new attempt would wait for the same keepers and page servers, and repeat the same work. Successors
 /// therefore end a slow start only if their machine is better, and the timeout ends only one that is stuck.
 Task<> Primary::watch_start_progress(std::shared_ptr<Primary> self) {
-  const Duration interval = self->context_.policy_options.start_timeout / 8;
+  const Duration interval = self->context_.policy_options.start_timeout / kProgressChecksPerTimeout;
   for (; !self->was_ready_ && !self->end_cause_; co_await sleep_for(interval)) {
     if (self->driver_->get_sequence().has_heard_quorum(Clock::now() - interval) &&
-        !self->compute_->has_stopped_process())
+        self->can_compute_progress())
       self->driver_->report_progress();
   }
 }

@@ -83,6 +83,9 @@ class Primary : public std::enable_shared_from_this<Primary> {
 
   static Task<> run(std::shared_ptr<Primary> self);
   Task<Status> start_term();
+  /// Whether nothing on this machine keeps the compute from starting.
+  [[nodiscard]] bool can_compute_progress() const;
+  static Task<> watch_prestart_progress(std::shared_ptr<Primary> self);
   static Task<> watch_start_progress(std::shared_ptr<Primary> self);
   static Task<> announce_swap(std::shared_ptr<Primary> self);
   Task<Status> adopt_newer_options();

@@ -1,7 +1,9 @@
 #include "agent/term/suspension.h"
 
+#include "agent/environment/requirement_scans.h"
 #include "agent/term/scheduled_jobs.h"
 #include "catalog/extensions.h"
+#include "catalog/upgrade_agent.h"
 
 namespace baton::agent {
 namespace {
@@ -11,6 +13,14 @@ constexpr int kSamplesPerTimeout = 8;
 /// The result changes with each new session and each request, also between two samples.
 uint64_t count_client_events(const proto::link::GatewayStatus& status) {
   return status.opened_session_count() + status.data_message_count();
+}
+
+/// Only a primary's start records the end of an upgrade and resumes the subscriptions, and no client may
+/// cause one.
+bool is_upgrading_collations(const Compute& compute) {
+  if (!catalog::get_upgrade_agent_id(*compute.get_tenant()).empty()) return true;
+  const StatusOr<proto::Requirements> requirements = read_requirements(compute);
+  return requirements.ok() && requirements->upgrade_timeline() != 0;
 }
 
 }  // namespace
@@ -61,7 +71,8 @@ Task<StatusOr<bool>> IdleMonitor::is_idle_timeout_reached() {
   if (std::exchange(client_event_count_, count_client_events(status)) != count_client_events(status) ||
       !idle_start_)
     idle_start_ = Clock::now();
-  if (status.active_session_count() > 0) idle_start_.reset();
+  if (status.active_session_count() > 0 || (is_expired() && is_upgrading_collations(*compute_)))
+    idle_start_.reset();
   if (is_expired()) {
     const StatusOr<bool> has_jobs = co_await has_scheduled_jobs(compute_);
     if (has_jobs.value_or(true)) idle_start_.reset();

@@ -51,6 +51,7 @@ class GroupPlanner {
     if (auto move = plan_upgrade_candidacy()) return move;
     if (auto move = plan_replacement()) return move;
     if (auto move = plan_unsuitable_replacement()) return move;
+    if (auto move = plan_last_resort_candidacy()) return move;
     if (nodes_.size() < get_policy(group_.kind).node_count) {
       if (const NodeUsage* spare = select_spare(nodes_))
         return Move{nodes_, append_node(nodes_, *spare), spare->node.id() + " is available"};
@@ -152,6 +153,24 @@ class GroupPlanner {
     const NodeUsage* spare = select_spare(peers);
     if (spare == nullptr) return std::nullopt;
     return Move{nodes_, append_node(peers, *spare), describe_defect(*leaving), /*is_failover=*/true};
+  }
+
+  /// A draining agent becomes a candidate again if no other agent can run the tenant.
+  [[nodiscard]] std::optional<Move> plan_last_resort_candidacy() const {
+    const auto is_unusable = [&](const std::string& id) {
+      return get_node(id).health.is_down_for(options_.failover_timeout) || is_unsuitable(id);
+    };
+    if (group_.kind != GroupKind::kAgents || !get_upgrade_agent_id().empty() ||
+        !std::ranges::all_of(nodes_, is_unusable) || select_spare(nodes_) != nullptr)
+      return std::nullopt;
+    for (const auto& [id, usage] : inventory_.get_nodes()) {
+      if (usage.role != kAgent || !usage.is_draining || !usage.health.is_live || is_unsuitable(id)) continue;
+      NodeIds new_nodes = nodes_;
+      new_nodes.insert(new_nodes.begin(), id);
+      new_nodes.resize(std::min(new_nodes.size(), kCandidateAgentCount));
+      return Move{nodes_, new_nodes, "no other agent can run the tenant", /*is_failover=*/true};
+    }
+    return std::nullopt;
   }
 
   [[nodiscard]] std::optional<Move> plan_slow_owner_exchange() const {

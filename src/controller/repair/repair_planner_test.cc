@@ -221,6 +221,21 @@ TEST_F(PlanningTest, DrainWithoutSpareShrinksPageServersButNotKeepers) {
   EXPECT_THAT(plan_first_tenant(GroupKind::kPageServers)->new_nodes, ElementsAre("pageserver-2"));
 }
 
+TEST_F(PlanningTest, DrainingAgentIsACandidateWhileNoOtherIsLive) {
+  add_nodes_of_each_role(2);
+  create_tenants(1);
+  records_["agent-1"]->set_is_draining(true);
+  EXPECT_EQ(run_planner(plan_repair), 1);
+
+  health_["agent-2"] = kRecentlyDown;
+  EXPECT_EQ(run_planner(plan_repair), 1);
+  EXPECT_THAT(tenants_.front()->agents(), ElementsAre("agent-1", "agent-2"));
+
+  health_["agent-2"] = {.duration = 1h};
+  EXPECT_EQ(run_planner(plan_repair), 1);
+  EXPECT_THAT(tenants_.front()->agents(), ElementsAre("agent-2"));
+}
+
 TEST_F(PlanningTest, AddedNodesTakeLoadWithFewMoves) {
   add_nodes_of_each_role(3);
   create_tenants(300);

@@ -113,13 +113,28 @@ def test_unlogged_table_that_does_not_fit_on_the_successor_survives(cluster, dis
     cluster.query(
         "CREATE UNLOGGED TABLE stock AS SELECT repeat('x', 1000) FROM generate_series(1, 40000)", name="writer"
     )
-    leave_free_space(disk, megabytes=55)
     with expect_same_terms(cluster, "main"):
         cluster.run("tenant", "swap", "writer", "--agent=agent-1")
+        leave_free_space(disk, megabytes=55)
         with pytest.raises(psycopg.errors.DiskFull, match=SHORT_DISK_MESSAGE):
             cluster.query("SELECT count(*) FROM stock", name="writer")
     cluster.run("tenant", "swap", "writer", "--agent=agent-2")
     assert cluster.query("SELECT count(*) FROM stock", name="writer") == [(40000,)]
+
+
+@pytest.mark.parametrize("is_table_of_earlier_term", [False, True])
+def test_swap_to_a_disk_without_space_for_the_unlogged_tables_is_refused(cluster, disk, is_table_of_earlier_term):
+    cluster.run("tenant", "swap", "writer", "--agent=agent-2")
+    cluster.query(
+        "CREATE UNLOGGED TABLE stock AS SELECT repeat('x', 1000) FROM generate_series(1, 20000)", name="writer"
+    )
+    if is_table_of_earlier_term:
+        cluster.run("tenant", "swap", "writer", "--agent=agent-2")
+    leave_free_space(disk, megabytes=55)
+    with expect_same_terms(cluster, "writer"):
+        result = cluster.run("tenant", "swap", "writer", "--agent=agent-1", check=False)
+    assert result.returncode != 0 and "the unlogged tables need 23 MiB" in result.stderr
+    assert cluster.query("SELECT count(*) FROM stock", name="writer") == [(20000,)]
 
 
 def test_primary_whose_initial_files_do_not_fit_moves_to_another_agent(cluster, disk):

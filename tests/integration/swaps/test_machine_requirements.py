@@ -4,13 +4,15 @@ import os
 import re
 import shutil
 import signal
+import subprocess
+import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import psycopg
 import pytest
 
-from support.cluster import BUILD_DIRECTORY, run_program
+from support.cluster import BATON, BUILD_DIRECTORY, run_program
 from support.computes import crash_primary
 from support.machines import Machine, can_create_mount_namespace, compile_older_c_locale
 from support.waiting import wait_until
@@ -173,6 +175,25 @@ def test_suspended_tenant_resumes_on_the_only_agent_with_its_locale(tenant, mach
         machine.remove_locale(tenant.locale)
         tenant.query(f"CREATE TABLE item_{index} ()", dbname="depot")
         machine.install_locale(tenant.locale, locales / "en_US")
+
+
+def test_suspended_tenant_resumes_on_a_draining_agent_if_no_other_has_its_locale(tenant, different_collations):
+    cluster = tenant.cluster
+    tenant.create_indexed_table()
+    tenant.wait_for_problem("agent-2")
+    try:
+        # The command waits until the tenant has left, and the drain outlasts it.
+        with subprocess.Popen([BATON, "--dir", cluster.directory, "node", "drain", "agent-1"]) as drain:
+            try:
+                wait_until(lambda: cluster.get_node("agent-1")["is_draining"], "the drain")
+            finally:
+                drain.kill()
+        tenant.run("set", "--suspend-after=1s")
+        wait_until(lambda: tenant.get_status()["state"] == "suspended", "the suspension")
+
+        assert tenant.query(COUNT_INDEXED_KEYS) == [(500,)]
+    finally:
+        cluster.run("node", "drain", "agent-1", "--cancel")
 
 
 def test_icu_collations_and_libraries_are_recorded_before_the_commit(tenant):
@@ -425,6 +446,18 @@ def test_collation_upgrade_of_all_machines(tenant, machines, locales):
     machines[1].install_locale(tenant.locale, locales / "sv_SE")
     tenant.run("swap", "--agent", "agent-2")
     assert tenant.query(COUNT_INDEXED_KEYS, admin=False) == [(500,)]
+
+
+def test_tenant_is_not_suspended_before_the_end_of_its_collation_upgrade_is_recorded(tenant):
+    tenant.run("set", "baton.upgrade_agent=agent-2")
+    tenant.run("set", "--suspend-after=1s")
+    time.sleep(6)  # An idle tenant is suspended within about 4 s.
+    tenant.run("set", "--reset", "baton.upgrade_agent")
+
+    branch_name = f"{tenant.name}_copy"
+    tenant.run("branch", branch_name)
+    assert tenant.cluster.query("SELECT 1", name=branch_name) == [(1,)]
+    tenant.cluster.run("tenant", "delete", branch_name, "--purge")
 
 
 def test_restore_into_a_collation_upgrade_waits_for_its_repetition(tenant, different_collations):
