@@ -56,7 +56,9 @@ void append_run(proto::Manifest& manifest, proto::RunInfo run, int64_t now_us, i
   const auto& marks = manifest.marks();
   if (const int count = marks.size(); count >= 2) {
     const int64_t spacing_us = marks[count - 1].unix_time_us() - marks[count - 2].unix_time_us();
-    if (spacing_us < retention_us / kMarksPerRetentionPeriod) manifest.mutable_marks()->RemoveLast();
+    // A mark in the future says nothing about the spacing.
+    if (marks[count - 2].unix_time_us() <= now_us && spacing_us < retention_us / kMarksPerRetentionPeriod)
+      manifest.mutable_marks()->RemoveLast();
   }
   proto::HistoryMark* mark = manifest.add_marks();
   mark->set_lsn(run.end_lsn());
@@ -101,10 +103,13 @@ bool apply_compaction(proto::Manifest& manifest, proto::RunInfo run, int64_t now
 
 void expire_history(proto::Manifest& manifest, int64_t now_us, int64_t retention_us, Lsn oldest_reader_lsn) {
   int expired_count = 0;
-  for (const proto::HistoryMark& mark : manifest.marks()) {
+  for (int index = 0; index < manifest.marks_size(); ++index) {
+    const proto::HistoryMark& mark = manifest.marks(index);
+    // A mark from a clock that was ahead expires with the next one.
+    if (mark.unix_time_us() > now_us) continue;
     if (mark.unix_time_us() + retention_us > now_us) break;
     manifest.set_cutoff_lsn(std::max(manifest.cutoff_lsn(), mark.lsn()));
-    ++expired_count;
+    expired_count = index + 1;
   }
   manifest.mutable_marks()->DeleteSubrange(0, expired_count);
   const uint64_t reclaimable_lsn = std::min(manifest.cutoff_lsn(), oldest_reader_lsn.value);
@@ -113,8 +118,8 @@ void expire_history(proto::Manifest& manifest, int64_t now_us, int64_t retention
   unlink_runs(manifest, 0, find_base_run(manifest.runs(), Lsn(reclaimable_lsn)), now_us);
 }
 
-std::optional<int64_t> get_next_expiry_time(const proto::Manifest& manifest, int64_t retention_us,
-                                            Lsn oldest_reader_lsn) {
+std::optional<int64_t> get_next_expiry_time(const proto::Manifest& manifest, int64_t now_us,
+                                            int64_t retention_us, Lsn oldest_reader_lsn) {
   const uint64_t reclaimable_lsn = std::min(manifest.cutoff_lsn(), oldest_reader_lsn.value);
   if (reclaimable_lsn > manifest.reclaimed_lsn() ||
       find_base_run(manifest.runs(), Lsn(reclaimable_lsn)) > 0 ||
@@ -122,7 +127,12 @@ std::optional<int64_t> get_next_expiry_time(const proto::Manifest& manifest, int
     return 0;
   }
   if (manifest.marks().empty()) return std::nullopt;
-  return manifest.marks(0).unix_time_us() + retention_us;
+  int64_t min_time_us = INT64_MAX;
+  for (const proto::HistoryMark& mark : manifest.marks()) {
+    min_time_us = std::min(min_time_us, mark.unix_time_us());
+    if (min_time_us <= now_us) break;
+  }
+  return min_time_us + retention_us;
 }
 
 void unlink_object(proto::Manifest& manifest, const std::string& key, int64_t now_us) {

@@ -27,8 +27,8 @@ size_t count_history_layers(const proto::Manifest& manifest, Lsn oldest_reader_l
 void expire_history(proto::Manifest& manifest, int64_t now_us, int64_t retention_us, Lsn oldest_reader_lsn);
 
 /// Returns when expire_history will next change the manifest, unless it is modified before.
-std::optional<int64_t> get_next_expiry_time(const proto::Manifest& manifest, int64_t retention_us,
-                                            Lsn oldest_reader_lsn);
+std::optional<int64_t> get_next_expiry_time(const proto::Manifest& manifest, int64_t now_us,
+                                            int64_t retention_us, Lsn oldest_reader_lsn);
 
 /// Deleting a history object also deletes those of its layers that nothing else lists.
 void unlink_object(proto::Manifest& manifest, const std::string& key, int64_t now_us);

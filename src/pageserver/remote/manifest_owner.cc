@@ -50,8 +50,8 @@ std::optional<proto::Manifest> ManifestOwner::propose_compaction(uint64_t genera
 }
 
 bool ManifestOwner::is_expiry_due(int64_t now_us, int64_t retention_us, Lsn oldest_reader_lsn) const {
-  return get_next_expiry_time(stored_.manifest, retention_us, oldest_reader_lsn).value_or(INT64_MAX) <=
-         now_us;
+  return get_next_expiry_time(stored_.manifest, now_us, retention_us, oldest_reader_lsn)
+             .value_or(INT64_MAX) <= now_us;
 }
 
 std::optional<proto::Manifest> ManifestOwner::propose_expiry(int64_t now_us, int64_t retention_us,

@@ -61,7 +61,8 @@ TEST_F(ManifestTest, ExpiryLeavesOnlyTheNewestBase) {
   EXPECT_EQ(shard_.stored.manifest.runs_size(), 1);
   EXPECT_THAT(list_objects(to_string(kKey) + "/layer-"),
               testing::UnorderedElementsAreArray(get_object_keys(shard_.stored.manifest)));
-  EXPECT_EQ(get_next_expiry_time(shard_.stored.manifest, TestShard::kRetentionUs, shard_.lsn), std::nullopt);
+  EXPECT_EQ(get_next_expiry_time(shard_.stored.manifest, shard_.now_us, TestShard::kRetentionUs, shard_.lsn),
+            std::nullopt);
   expect_cold_content(kKey, shard_.lsn);
 }
 
@@ -89,7 +90,26 @@ TEST_F(ManifestTest, ExpiryKeepsWhatAReplicaReads) {
 
   expect_cold_content(kKey, replica_lsn);
   EXPECT_EQ(Lsn(shard_.stored.manifest.reclaimed_lsn()), replica_lsn);
-  EXPECT_EQ(get_next_expiry_time(shard_.stored.manifest, TestShard::kRetentionUs, shard_.lsn), 0);
+  EXPECT_EQ(get_next_expiry_time(shard_.stored.manifest, shard_.now_us, TestShard::kRetentionUs, shard_.lsn),
+            0);
+}
+
+TEST(HistoryMarkTest, OnlyAMarkInTheFutureExpiresWithALaterOne) {
+  constexpr int64_t kRetentionUs = 640;
+  proto::Manifest manifest;
+  uint64_t lsn = 0;
+  // The clocks of the first and the last upload are wrong.
+  for (const int64_t time_us : {1'000'000, 5'000, 5'100, 1}) {
+    append_run(manifest, pageserver::Run{Lsn(lsn), Lsn(lsn + 1)}.encode(), time_us, kRetentionUs);
+    ++lsn;
+  }
+  EXPECT_EQ(get_next_expiry_time(manifest, 5'200, kRetentionUs, Lsn()), 5'640);
+
+  expire_history(manifest, 5'639, kRetentionUs, Lsn());
+  EXPECT_EQ(manifest.cutoff_lsn(), 0);
+  expire_history(manifest, 5'640, kRetentionUs, Lsn());
+  EXPECT_EQ(manifest.cutoff_lsn(), 2);
+  EXPECT_EQ(get_next_expiry_time(manifest, 5'640, kRetentionUs, Lsn()), 5'740);
 }
 
 TEST(HistoryMarkTest, CountIsBoundedByTheRetentionPeriod) {

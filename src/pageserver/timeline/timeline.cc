@@ -6,6 +6,7 @@
 #include <algorithm>
 
 #include "log_client/stored_ends.h"
+#include "object_store/store_clock.h"
 #include "pageserver/remote/manifest_edit.h"
 #include "pageserver/timeline/discarded_shard.h"
 
@@ -114,8 +115,9 @@ int64_t Timeline::get_next_maintenance_us() const {
   if (manifest.runs().empty()) return INT64_MAX;
   const Lsn oldest_reader_lsn = get_replica_start_lsn(!is_writer_active);
   if (!manifest.pending_runs().empty() || should_offload_history(oldest_reader_lsn)) return 0;
-  int64_t time_us =
-      get_next_expiry_time(manifest, get_retention_us(*tenant), oldest_reader_lsn).value_or(INT64_MAX);
+  int64_t time_us = get_next_expiry_time(manifest, object_store::get_earliest_unix_time_us(),
+                                         get_retention_us(*tenant), oldest_reader_lsn)
+                        .value_or(INT64_MAX);
   if (manifest.wal_deletion_time_us() != 0) time_us = std::min(time_us, manifest.wal_deletion_time_us());
   if (!manifest.unlinked_objects().empty()) {
     const int64_t delay_us = to_milliseconds(context.options.deletion_delay) * 1000;

@@ -1,4 +1,4 @@
-"""A page server's wrong clock does not shorten the retention."""
+"""A page server's wrong clock neither shortens the retention nor stops expiry."""
 
 import itertools
 
@@ -18,6 +18,16 @@ def write_restore_point(cluster, name):
     return lsn
 
 
+def wait_for_expiry(cluster, name, lsn):
+    indexes = itertools.count()
+
+    def has_expired():
+        arguments = (name, f"probe{next(indexes)}", "--at", lsn, "--no-start")
+        return "retained history" in cluster.run("tenant", "branch", *arguments, check=False).stderr
+
+    wait_until(has_expired, f"the expiry of lsn={lsn} of {name}", interval=1)
+
+
 @pytest.mark.parametrize("upload_offset,expiry_offset", [(-MONTH_SECONDS, 0), (0, MONTH_SECONDS)])
 def test_restore_point_survives_a_clock_offset(new_cluster, upload_offset, expiry_offset):
     cluster = new_cluster
@@ -29,13 +39,22 @@ def test_restore_point_survives_a_clock_offset(new_cluster, upload_offset, expir
     cluster.query("CREATE TABLE later ()")
     cluster.run("tenant", "flush", "main")
     cluster.run("tenant", "set", "expiring", "--retention", "2s")
-    indexes = itertools.count()
 
-    def has_expired():
-        arguments = ("expiring", f"probe{next(indexes)}", "--at", expiring_lsn, "--no-start")
-        return "retained history" in cluster.run("tenant", "branch", *arguments, check=False).stderr
-
-    wait_until(has_expired, "the expiry of the other tenant's history", interval=1)
+    wait_for_expiry(cluster, "expiring", expiring_lsn)
 
     cluster.run("tenant", "branch", "main", "old", "--at", lsn)
     assert cluster.query("SELECT count(*) FROM item", name="old") == [(100,)]
+
+
+def test_history_expires_after_an_upload_with_a_clock_that_was_ahead(new_cluster):
+    cluster = new_cluster
+    cluster.start("--pageservers", "1", node_options={"pageserver.deletion_delay": "1s"})
+    restart_with_clock_offset(cluster, "pageserver-1", MONTH_SECONDS)
+    cluster.query("CREATE TABLE earlier ()")
+    cluster.run("tenant", "flush", "main")
+    restart_with_clock_offset(cluster, "pageserver-1", 0)
+    lsn = write_restore_point(cluster, "main")
+
+    cluster.run("tenant", "set", "main", "--retention", "2s")
+
+    wait_for_expiry(cluster, "main", lsn)
