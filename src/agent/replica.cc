@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "agent/term/pageserver_client.h"
+#include "consensus/election.h"
 #include "consensus/swap_policy.h"
 #include "log_client/log_reader.h"
 #include "protocol/agent.pb.h"
@@ -131,6 +132,7 @@ Task<> Replica::run(std::shared_ptr<Replica> self) {
 
 Task<Status> Replica::start_compute(FallbackSettings fallback_settings) {
   CO_RETURN_IF_ERROR(context_.disk_status);
+  CO_RETURN_IF_ERROR(check_log_is_open());
   const TimePoint start_time = Clock::now();
   CO_ASSIGN_OR_RETURN(const auto states, co_await log_client::read_quorum_states(
                                              context_.node.client.get(), TimelineId(tenant_->timeline()),
@@ -193,6 +195,7 @@ Task<> Replica::request_checkpoint(std::vector<proto::LogState> states) {
 
 Task<Status> Replica::supervise_compute() {
   while (compute_->get_end_cause().ok()) {
+    CO_RETURN_IF_ERROR(check_log_is_open());
     // Replay pauses at a limit above the replica's own; raising that makes a restart pending.
     CO_RETURN_IF_ERROR(follow_primary_limits());
     if (co_await probe_->run_once() && probe_->is_restart_needed() &&
@@ -255,6 +258,16 @@ bool Replica::has_primary() const {
   const proto::Writer* writer = view == nullptr ? nullptr : consensus::find_latest_writer(*view);
   return writer != nullptr && writer->phase() != proto::Writer::NONE &&
          writer->phase() != proto::Writer::SUSPENDED;
+}
+
+Status Replica::check_log_is_open() const {
+  const TimelineId timeline(tenant_->timeline());
+  const consensus::QuorumView* view = context_.watcher.find_view(timeline);
+  const auto is_sealed = [&](const auto& entry) {
+    return view->find_eligible_state(entry.first) != nullptr && consensus::is_sealed(entry.second);
+  };
+  if (view == nullptr || std::ranges::none_of(view->get_states(), is_sealed)) return OkStatus();
+  return make_error(StatusCode::kUnavailable, "timeline {} has been deleted or replaced", timeline);
 }
 
 Task<> Replica::hand_over_sessions() {

@@ -27,6 +27,8 @@ class Replica : public std::enable_shared_from_this<Replica> {
   [[nodiscard]] std::optional<proto::ComputeInfo> get_info() const;
   /// As in CheckOptionsAppliedRequest.
   [[nodiscard]] Status check_settings_applied(uint64_t options_version) const;
+  /// Fails once a keeper reports the log as sealed. An agent without etcd learns of a restore only that way.
+  [[nodiscard]] Status check_log_is_open() const;
 
  private:
   static Task<> run(std::shared_ptr<Replica> self);

@@ -1,4 +1,4 @@
-"""A new replica connection never reads a history that has been replaced."""
+"""A replica connection does not read a history that has been replaced."""
 
 from concurrent.futures import ThreadPoolExecutor
 
@@ -8,6 +8,14 @@ import pytest
 from support.control_plane import disconnect_from_etcd
 from support.rpc import call_node
 from support.waiting import wait_until
+
+
+def has_ended(session):
+    try:
+        session.execute("TABLE discarded")
+    except psycopg.OperationalError:
+        return True
+    return False
 
 
 def test_proxy_without_etcd_refuses_the_replica_of_a_sealed_log(cluster):
@@ -21,7 +29,8 @@ def test_proxy_without_etcd_refuses_the_replica_of_a_sealed_log(cluster):
     cluster.query("CREATE TABLE discarded ()")
     with ThreadPoolExecutor() as pool, disconnect_from_etcd(cluster, ["proxy", "agent"]) as reconnect:
         wait_until(lambda: cluster.get_tenant()["replicas"], "the replica's restart")
-        psycopg.connect(replica_url).close()
+        session = psycopg.connect(replica_url, autocommit=True)
+        session.execute("TABLE discarded")
         # The keepers retain the replaced log until this page server has answered.
         cluster.kill_node("pageserver-2")
         restoration = pool.submit(cluster.run, "tenant", "restore", "main", "--at", lsn, check=False)
@@ -29,7 +38,9 @@ def test_proxy_without_etcd_refuses_the_replica_of_a_sealed_log(cluster):
         try:
             with pytest.raises(psycopg.OperationalError, match="has been deleted or replaced"):
                 psycopg.connect(replica_url).close()
+            wait_until(lambda: has_ended(session), "the end of the open session")
         finally:
+            session.close()
             reconnect()
         restoration.result()
     assert cluster.query("SELECT to_regclass('discarded')", replica=True) == [(None,)]
