@@ -14,6 +14,10 @@ The shard then replays its WAL. A flush that meets a loss lets the followers and
 copy tool delivered that manifest later. An independent tester (a model) of the page store's fixes found this. A repeated creation, branch or split now starts a new series of generations, and
 orphans are searched only within a series. The earlier layers therefore stay until the purge.
 
+That tester also saw two wrong reports. A flush of a timeline that cannot be created again retried for 30 minutes, because the error counted as
+transient; it is now a loss. And if the first WAL was gone, the error advised a branch at the timeline's start, which has none of its commits; it now names the manifest.
+`test_flush_fails_for_a_branch_that_cannot_be_created_again` and `test_flush_advises_no_branch_at_the_start_of_a_timeline` failed before.
+
 **What remains.** Timelines of earlier releases have no origin: `source_name` can name another history by now, and a guess would give wrong pages. Neither has a timeline that starts with
 WAL that its source never committed. A branch also needs the source's WAL from the last sealed position up to its start.
 

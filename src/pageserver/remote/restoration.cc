@@ -440,8 +440,20 @@ Status add_intact_position(ObjectStore& objects, const ShardKey& key, const Stat
   if (!manifest.ok()) return error;
   const StatusOr<Lsn> lsn = find_archived_wal_end(objects, key.timeline, get_uploaded_lsn(*manifest));
   if (!lsn.ok() || *lsn < Lsn(manifest->cutoff_lsn())) return error;
+  if (*lsn <= Lsn(manifest->start_lsn())) {
+    return make_error(error.code(),
+                      "{}. Without them, all commits from lsn={}, the timeline's start, are lost",
+                      error.message(), *lsn);
+  }
   return make_error(error.code(), "{}. To continue without them, branch the tenant from lsn={}",
                     error.message(), *lsn);
+}
+
+std::string_view get_lost_wal_advice(Lsn lsn, Lsn start_lsn) {
+  if (lsn > start_lsn) return "Restore a newer copy of the bucket, or branch the tenant at that position";
+  return "That position is the timeline's start, so a branch has none of its commits. Restore a newer copy "
+         "of "
+         "the bucket, or the shard's manifest if only that is missing";
 }
 
 StatusOr<bool> has_active_manifest(ObjectStore& objects, const ShardKey& key) {

@@ -37,6 +37,9 @@ Status restore_history_layers(LayerStore& layers, const ShardKey& key);
 /// flush_tenant compares between shards. Blocks.
 Status add_intact_position(ObjectStore& objects, const ShardKey& key, const Status& error);
 
+/// Returns the advice for a shard whose WAL from `lsn` is lost, and whose timeline starts at `start_lsn`.
+std::string_view get_lost_wal_advice(Lsn lsn, Lsn start_lsn);
+
 /// Returns false if the manifest of `key` is missing or has another state. Blocks.
 StatusOr<bool> has_active_manifest(ObjectStore& objects, const ShardKey& key);
 

@@ -68,7 +68,7 @@ StatusOr<Lsn> TenantTemplate::create_shard(const ShardKey& key,
   const StatusOr<StoredManifest> source = obtain_manifest();
   RETURN_IF_ERROR(add_context(source.status(), "cannot obtain the tenant template"));
   if (required_template_id && *required_template_id != get_template_id(source->manifest))
-    return absl::NotFoundError("its template no longer exists");
+    return absl::DataLossError("its template no longer exists");
   proto::Manifest manifest;
   *manifest.add_runs() = source->manifest.runs(0);
   const uint64_t start_lsn = manifest.runs(0).end_lsn();

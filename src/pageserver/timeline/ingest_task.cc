@@ -3,6 +3,7 @@
 
 #include "log_client/log_reader.h"
 #include "pageserver/distribution/share_reader.h"
+#include "pageserver/remote/restoration.h"
 #include "pageserver/timeline/tasks.h"
 #include "runtime/metrics.h"
 
@@ -241,8 +242,8 @@ class IngestTask {
       co_return make_error(
           StatusCode::kDataLoss,
           "neither the keepers nor object storage have the WAL from lsn={}, as when the bucket "
-          "was replaced by an older copy. Restore a newer copy, or branch the tenant at that position",
-          lsn);
+          "was replaced by an older copy. {}",
+          lsn, get_lost_wal_advice(lsn, Lsn(timeline_.layers.get_manifest().start_lsn())));
     }
     timeline_.ingester.reset();
     co_return OkStatus();

@@ -37,7 +37,7 @@ StatusOr<catalog::TenantPtr> make_stored_record(ObjectStore& objects, TimelineId
     for (uint32_t index = 0; index < shard_count; ++index) record->add_shards();
     return record;
   }
-  return make_error(StatusCode::kNotFound, "object storage lacks timeline {}, which no longer exists",
+  return make_error(StatusCode::kDataLoss, "object storage lacks timeline {}, which no longer exists",
                     timeline);
 }
 
@@ -58,14 +58,14 @@ Task<StatusOr<catalog::TenantPtr>> prepare_source(Context* context, rpc::Client*
 
 Task<Status> repeat_creation(Context* context, rpc::Client* client, catalog::TenantPtr tenant,
                              std::vector<ShardKey> keys) {
-  const proto::TimelineOrigin& origin = tenant->origin();
-  if (origin.timeline() != tenant->timeline())
-    co_return absl::NotFoundError("the catalog does not record its origin");
   // A purge and a split also delete manifests, but the catalog records them first.
   const TimelineId timeline(tenant->timeline());
   CO_ASSIGN_OR_RETURN(const catalog::TenantPtr current, co_await read_unpurged_record(context, timeline));
   if (!current) co_return absl::NotFoundError("its timeline is purged");
   if (current->shards_size() != tenant->shards_size()) co_return absl::UnavailableError("it has been split");
+  const proto::TimelineOrigin& origin = tenant->origin();
+  if (origin.timeline() != tenant->timeline())
+    co_return absl::DataLossError("the catalog does not record its origin");
   if (origin.source_timeline() == 0) {
     for (const ShardKey& key : keys) {
       CO_RETURN_IF_ERROR(co_await context->upload_pool.run(key.timeline, [&] {

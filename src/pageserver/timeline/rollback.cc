@@ -122,11 +122,10 @@ Task<Status> repair_rollback(TimelinePtr timeline, Status cause) {
                            "{}. It cannot be repaired here: {}, and {}. Restore a newer copy of the bucket",
                            cause.message(), manifest.status().message(), creation_status.message());
     }
-    co_return make_error(
-        StatusCode::kDataLoss,
-        "{}. It cannot be repaired here: {}, and the WAL from lsn={} no longer exists. Restore a "
-        "newer copy of the bucket, or branch the tenant at that position",
-        cause.message(), manifest.status().message(), *gap_lsn);
+    co_return make_error(StatusCode::kDataLoss,
+                         "{}. It cannot be repaired here: {}, and the WAL from lsn={} no longer exists. {}",
+                         cause.message(), manifest.status().message(), *gap_lsn,
+                         get_lost_wal_advice(*gap_lsn, Lsn(known.start_lsn())));
   }
   spdlog::info("{}: replaying the WAL from the stored manifest: {}", to_string(key), manifest.status());
   attach_again();

@@ -2,7 +2,7 @@
 
 import pytest
 
-from support.bucket_copies import lose_uploads
+from support.bucket_copies import TRIMMING_OPTIONS, lose_uploads
 from support.page_store import (
     SMALL_CACHE_SETTINGS,
     SMALL_LAYER_OPTIONS,
@@ -14,6 +14,7 @@ from support.page_store import (
     update_items,
     wait_for_log_line,
 )
+from support.rpc import is_refused_by_node
 from support.storage import wipe_compute_and_pageservers
 from support.waiting import wait_until
 
@@ -182,3 +183,44 @@ def test_purge_of_a_branch_keeps_the_layers_of_its_sources_missing_manifest(new_
     assert former_keys <= set(list_objects(cluster, shard_prefix))
     cluster.run("tenant", "delete", SOURCE, "--purge")
     wait_until(lambda: not list_objects(cluster, shard_prefix), "the end of the source's purge")
+
+
+def test_flush_fails_for_a_branch_that_cannot_be_created_again(new_cluster):
+    cluster = new_cluster
+    cluster.start("--pageservers", "1")
+    with lose_uploads(cluster):
+        cluster.create_tenant(SOURCE)
+        timeline = get_timeline(cluster, SOURCE)
+        cluster.run("tenant", "branch", SOURCE, "trial")
+        cluster.run("tenant", "delete", SOURCE, "--purge")
+        wait_until(lambda: not list_objects(cluster, f"{timeline}/wal/"), "the end of the purge")
+        cluster.kill_node("pageserver-1", wipe=True)
+    cluster.start_node("pageserver-1")
+
+    result = cluster.run("tenant", "flush", "trial", check=False, timeout=90)
+
+    assert result.returncode == 1 and "cannot be created again" in result.stderr
+
+
+def test_flush_advises_no_branch_at_the_start_of_a_timeline(new_cluster):
+    cluster = new_cluster
+    lsn, _ = start_with_source(cluster, node_options=TRIMMING_OPTIONS)
+    [(lsn_bytes,)] = cluster.query("SELECT %s::pg_lsn - '0/0'", [lsn])
+    cluster.query("CREATE TABLE staging AS SELECT repeat('x', 500) FROM generate_series(1, 60000)", name=SOURCE)
+    cluster.run("tenant", "flush", SOURCE)
+    timeline = get_timeline(cluster, SOURCE)
+    request = f"timeline: 0x{timeline} start_lsn: {lsn_bytes} max_bytes: 1"
+    for keeper_id in cluster.get_tenant(SOURCE)["keepers"]:
+        wait_until(lambda: is_refused_by_node(cluster, keeper_id, "FetchWalRequest", request), f"{keeper_id} to trim")
+    cluster.kill_node("pageserver-1", wipe=True)
+    omitted_objects = list_objects(cluster, f"{timeline}/shard-0-1/manifest") | list_objects(
+        cluster, f"{timeline}/wal/"
+    )
+    with lose_uploads(cluster, omitted_objects.values()):
+        pass
+    cluster.start_node("pageserver-1")
+
+    result = cluster.run("tenant", "flush", SOURCE, check=False, timeout=90)
+
+    assert result.returncode == 1 and "the shard's manifest" in result.stderr
+    assert "branch the tenant" not in result.stderr
