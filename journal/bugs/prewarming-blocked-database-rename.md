@@ -15,6 +15,7 @@ The workers that load hot pages stay connected until they finish, and PostgreSQL
 ## Fix
 
 They carry autovacuum's flag, so these statements end them. So does a statement that waits `deadlock_timeout` for one of their locks.
+They appear with the role of the database's owner, which `DROP DATABASE ... WITH (FORCE)` checks; a tester (a model) found that case after the first fix.
 
 ## Cost
 

@@ -17,8 +17,10 @@
 extern "C" {
 #include <postgres.h>
 // These need the declarations above.
+#include <access/htup_details.h>
 #include <access/relation.h>
 #include <access/xact.h>
+#include <catalog/pg_database.h>
 #include <fmgr.h>
 #include <miscadmin.h>
 #include <postmaster/bgworker.h>
@@ -31,6 +33,7 @@ extern "C" {
 #include <utils/memutils.h>
 #include <utils/rel.h>
 #include <utils/relfilenumbermap.h>
+#include <utils/syscache.h>
 #include <utils/timestamp.h>
 #include <varatt.h>
 
@@ -193,8 +196,17 @@ void load_fork_extents(std::span<Extent> extents) {
   relation_close(relation, NoLock);
 }
 
+/// DROP DATABASE WITH (FORCE) ends only processes of roles whose privileges it has.
+void show_owner_as_process_role() {
+  HeapTuple row = SearchSysCache1(DATABASEOID, ObjectIdGetDatum(MyDatabaseId));
+  if (!HeapTupleIsValid(row)) return;
+  MyProc->roleId = reinterpret_cast<Form_pg_database>(GETSTRUCT(row))->datdba;
+  ReleaseSysCache(row);
+}
+
 void load_batch(std::span<Extent> extents) {
   StartTransactionCommand();
+  show_owner_as_process_role();
   while (!extents.empty()) {
     const auto end = std::ranges::find_if(extents, [&](const Extent& extent) {
       return extent.get_fork_key() != extents.front().get_fork_key();

@@ -23,12 +23,17 @@ def test_prewarming_ends_for_a_statement_that_needs_its_database(shared_cluster)
 
     with shared_cluster.connect(dbname="postgres", **options) as connection:
         wait_until(lambda: get_value(connection, "SELECT to_regproc('baton_agent.import_hot_pages')"), "the function")
-        for statement in ("CREATE DATABASE copy TEMPLATE reports", "ALTER DATABASE reports RENAME TO archive"):
+        for statement in (
+            "CREATE DATABASE copy TEMPLATE reports",
+            "ALTER DATABASE reports RENAME TO archive",
+            "DROP DATABASE archive WITH (FORCE)",
+        ):
             connection.execute(
                 "SELECT baton_agent.import_hot_pages(%s || string_agg(%s, ''::bytea), 1) FROM generate_series(1, %s)",
                 [struct.pack("<I", HOT_PAGE_LIST_VERSION), extent, EXTENT_COUNT],
             )
-            query = "SELECT count(*) FROM pg_stat_activity WHERE backend_type = 'baton prewarm' AND datname = 'reports'"
-            wait_until(lambda: get_value(connection, query), "the worker's connection")
+            query = """SELECT count(*) FROM pg_stat_activity JOIN pg_locks USING (pid)
+                       WHERE backend_type = 'baton prewarm' AND database = %s AND relation = %s"""
+            wait_until(lambda: get_value(connection, query, list(locator[1:])), "the worker's lock on the table")
 
-            connection.execute(statement)
+            shared_cluster.query(statement, name="shop")
