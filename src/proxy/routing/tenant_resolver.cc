@@ -11,6 +11,8 @@ Task<StatusOr<catalog::TenantPtr>> TenantResolver::resolve_tenant(std::string na
   Status status;
   if (tenant == nullptr && validate_tenant_name(name).ok()) {
     status = add_context(co_await refresh_catalog(deadline), "cannot look up the tenant in the catalog");
+    if (status.ok() && !node_.catalog->is_loaded())
+      status = absl::UnavailableError("neither this proxy nor etcd has the catalog");
     tenant = node_.catalog->find_tenant(name);
   }
   if (tenant != nullptr && tenant->state() == proto::TenantRecord::ACTIVE) co_return tenant;

@@ -7,11 +7,12 @@ import shutil
 import time
 from concurrent.futures import ThreadPoolExecutor
 
+import psycopg
 import pytest
 
 from support.control_plane import call_etcd, encode_base64, list_etcd_keys, make_s3_client
 from support.items import list_items, run_sql
-from support.node_options import run_node_with_option
+from support.node_options import run_node_with_option, spawn_node
 from support.processes import freeze_tree, resume_processes
 from support.rpc import call_node
 from support.waiting import wait_until
@@ -78,6 +79,25 @@ def test_nodes_with_empty_disks_do_not_take_an_empty_etcd_for_the_catalog(cluste
     assert list_items(url) == [1]
     cluster.run("catalog", "restore")
     cluster.create_tenant("depot")
+
+
+def test_proxy_without_a_catalog_does_not_deny_that_a_tenant_exists(cluster):
+    url = cluster.get_url()
+    cluster.stop()
+    for node_id in ("etcd-1", "proxy-1"):
+        replace_directory(cluster, node_id)
+    cluster.start_node("etcd-1")
+
+    def get_definite_error():
+        with pytest.raises(psycopg.OperationalError) as error:
+            psycopg.connect(url)
+        return next((text for text in ("does not exist", "nor etcd has the catalog") if text in str(error.value)), None)
+
+    with spawn_node(cluster, "proxy-1", "--wait_limit=3s") as proxy:
+        try:
+            assert wait_until(get_definite_error, "the proxy's answer") == "nor etcd has the catalog"
+        finally:
+            proxy.kill()
 
 
 def test_catalog_is_backed_up_before_its_first_tenant(new_cluster):
