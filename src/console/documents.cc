@@ -10,14 +10,30 @@ namespace {
 
 using cluster_status::kNodeTimeout;
 
+/// Returns the total rate of the replicas in the second that ends at `time_us`.
+float sum_replica_transactions(const std::vector<proto::ComputeActivity>& replicas, int64_t time_us) {
+  constexpr int64_t kMaxSampleAgeUs = 2'000'000;
+  float transactions_per_second = 0;
+  for (const proto::ComputeActivity& replica : replicas) {
+    const auto& samples = replica.samples();
+    const auto next =
+        std::ranges::upper_bound(samples, time_us, {}, &proto::ComputeActivity::Sample::time_us);
+    if (next != samples.begin() && std::prev(next)->time_us() > time_us - kMaxSampleAgeUs)
+      transactions_per_second += std::prev(next)->transactions_per_second();
+  }
+  return transactions_per_second;
+}
+
 /// Returns one array of samples per term.
-Json describe_samples(const TenantHistory::SamplesByTerm& samples_by_term) {
+Json describe_samples(const TenantHistory::SamplesByTerm& samples_by_term,
+                      const std::vector<proto::ComputeActivity>& replicas) {
   Json series = Json::array();
   for (const auto& [term, samples] : samples_by_term) {
     series.push_back(Json::array());
     for (const auto& sample : samples) {
       series.back().push_back({{"time_ms", sample.time_us() / 1000},
-                               {"transactions", sample.transactions_per_second()},
+                               {"transactions", sample.transactions_per_second() +
+                                                    sum_replica_transactions(replicas, sample.time_us())},
                                {"commits", sample.commits_per_second()},
                                {"wal_bytes", sample.wal_bytes_per_second()},
                                {"commit_p50", sample.commit_p50_seconds()},
@@ -69,7 +85,7 @@ class TenantDocument {
                      {"is_controller_isolated", history->is_isolated()},
                      {"time_ms", get_unix_time_us() / 1000},
                      {"positions", std::move(positions_)},
-                     {"sample_series", describe_samples(samples_by_term_)},
+                     {"sample_series", describe_samples(samples_by_term_, replicas_)},
                      {"events", std::move(events_)}});
     co_return document;
   }
@@ -97,8 +113,11 @@ class TenantDocument {
     for (const proto::ComputeActivity& compute : list.computes()) {
       if (compute.is_running())
         add_position("compute", agent.id(), compute.is_replica() ? "replica" : "primary", compute.lsn());
-      if (compute.is_replica()) continue;
-      samples_by_term_[compute.term()].assign(compute.samples().begin(), compute.samples().end());
+      if (compute.is_replica()) {
+        replicas_.push_back(compute);
+      } else {
+        samples_by_term_[compute.term()].assign(compute.samples().begin(), compute.samples().end());
+      }
     }
     co_return OkStatus();
   }
@@ -157,6 +176,7 @@ class TenantDocument {
   Json positions_ = Json::array();
   /// An agent's samples of a term replace the controller's copy, which may have gaps.
   TenantHistory::SamplesByTerm samples_by_term_;
+  std::vector<proto::ComputeActivity> replicas_;
   Json events_ = Json::array();
 };
 

@@ -58,6 +58,7 @@ Task<> TenantHistory::observe_tenants() {
                        "1 while it reaches neither etcd nor a majority of the nodes")
         .Set(is_isolated() ? 1 : 0);
     if (!is_isolated()) update_outages(causes, is_first_live_controller(reports, node_.get_id()));
+    is_observing_ = !is_isolated();
     update_samples(reports);
   }
 }
@@ -133,8 +134,9 @@ void TenantHistory::update_isolation(const NodeReports& reports, const CausesByT
       // An observation just before the partition may have lacked some answers already.
       const TimePoint end_time =
           std::exchange(interruption_time_, std::nullopt).value_or(isolation_->start_time);
-      for (const auto& [timeline, outage] : std::exchange(outages_, {})) {
-        if (outage.start_time + kReconnectionTime < end_time) record_outage(timeline, outage, end_time);
+      for (auto& [timeline, outage] : std::exchange(outages_, {})) {
+        outage.is_partial = true;
+        if (outage.start_time + kReconnectionTime < end_time) record_outage(timeline, outage, end_time, now);
         isolation_->timelines.insert(timeline);
       }
       save_outages();
@@ -155,14 +157,18 @@ void TenantHistory::update_isolation(const NodeReports& reports, const CausesByT
 
 void TenantHistory::update_outages(const CausesByTimeline& causes, bool should_record_events) {
   if (outages_.empty() && causes.empty()) return;
-  const TimePoint end_time = std::exchange(interruption_time_, std::nullopt).value_or(Clock::now());
+  const TimePoint now = Clock::now();
+  const TimePoint end_time = std::exchange(interruption_time_, std::nullopt).value_or(now);
   std::erase_if(outages_, [&](const auto& entry) {
-    if (causes.contains(entry.first) && Clock::now() < end_time + kMaxInterruption) return false;
-    if (should_record_events) record_outage(entry.first, entry.second, end_time);
+    if (causes.contains(entry.first) && now < end_time + kMaxInterruption) return false;
+    Outage outage = entry.second;
+    outage.is_partial |= !is_observing_;
+    if (should_record_events) record_outage(entry.first, outage, end_time, now);
     return true;
   });
   for (const auto& [timeline, cause] : causes)
-    ++outages_.try_emplace(timeline, Outage{.start_time = Clock::now()}).first->second.cause_counts[cause];
+    ++outages_.try_emplace(timeline, Outage{.start_time = now, .is_partial = !is_observing_})
+          .first->second.cause_counts[cause];
   save_outages();
 }
 
@@ -192,14 +198,18 @@ void TenantHistory::save_outages() const {
   if (!status.ok()) spdlog::warn("cannot save the open outages: {}", status);
 }
 
-void TenantHistory::record_outage(TimelineId timeline, const Outage& outage, TimePoint end_time) {
+void TenantHistory::record_outage(TimelineId timeline, const Outage& outage, TimePoint end_time,
+                                  TimePoint now) {
   const auto main_cause =
       std::ranges::max_element(outage.cause_counts, {}, [](const auto& entry) { return entry.second; });
   if (main_cause->second < kMinOutageObservationCount && outage.cause_counts.size() == 1) return;
   const auto seconds = static_cast<float>(to_seconds(end_time - outage.start_time));
-  asio::post(node_.executor, [&node = node_, timeline, seconds, cause = main_cause->first] {
-    const std::string description = fmt::format("unavailable for {:.0f} s: {}", seconds, cause);
-    proto::Event::Step& step = *node.events->record_event(timeline, "outage", description).add_steps();
+  const std::string description = fmt::format("unavailable for {:.0f} s{}: {}", seconds,
+                                              outage.is_partial ? " or more" : "", main_cause->first);
+  asio::post(node_.executor, [&node = node_, timeline, seconds, description, age = now - end_time] {
+    proto::Event& event = node.events->record_event(timeline, "outage", description);
+    event.set_time_us(event.time_us() - age / 1us);
+    proto::Event::Step& step = *event.add_steps();
     step.set_name("outage");
     step.set_seconds(seconds);
   });

@@ -33,6 +33,8 @@ class TenantHistory {
     TimePoint start_time;
     /// For each cause, the number of observations in which it was the most severe.
     std::map<std::string, int> cause_counts;
+    /// This controller has missed its start or its end.
+    bool is_partial = false;
   };
   struct Isolation {
     TimePoint start_time;
@@ -47,7 +49,7 @@ class TenantHistory {
   [[nodiscard]] CausesByTimeline find_unavailable_tenants(const cluster_status::NodeReports& reports) const;
   void update_isolation(const cluster_status::NodeReports& reports, const CausesByTimeline& causes);
   void update_outages(const CausesByTimeline& causes, bool should_record_events);
-  void record_outage(TimelineId timeline, const Outage& outage, TimePoint end_time);
+  void record_outage(TimelineId timeline, const Outage& outage, TimePoint end_time, TimePoint now);
   void load_outages();
   void save_outages() const;
   void update_samples(const cluster_status::NodeReports& reports);
@@ -56,6 +58,8 @@ class TenantHistory {
   rpc::Client& client_;
   std::map<TimelineId, SamplesByTerm> samples_;
   std::map<TimelineId, Outage> outages_;
+  /// Whether the previous observation has updated outages_.
+  bool is_observing_ = false;
   std::optional<Isolation> isolation_;
   /// Set while at most half of the nodes answer.
   std::optional<TimePoint> minority_start_time_;

@@ -86,7 +86,8 @@ function showPage(requestedIndex) {
 export function showTenantList(currentTenants) {
   tenants = currentTenants;
   for (const tenant of tenants) {
-    const nodeIds = [tenant.primary?.agent, ...tenant.keepers, ...tenant.pageservers];
+    const nodeIds = [tenant.primary?.agent, ...tenant.replicas.map((replica) => replica.agent),
+      ...tenant.keepers, ...tenant.pageservers];
     tenant.keywords = ` ${[tenant.state, tenant.health, ...nodeIds].join(" ").toLowerCase()} `;
   }
   // A new order between the press and the release of a button would move the link away from the pointer.

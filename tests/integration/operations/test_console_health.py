@@ -141,6 +141,18 @@ def test_list_sorts_by_traffic_and_keeps_links_across_refreshes(cluster, browser
     assert browser.execute_script(f"return (async () => {{{SEARCH_SCRIPT}}})()") == ["us", "austin", "us-east"]
 
 
+def test_search_finds_the_agent_of_a_replica(browser):
+    script = """
+    const { showOverview } = await import("./overview.js");
+    const overview = await (await fetch(`${location.origin}/api/overview`)).json();
+    overview.tenants.push({ ...overview.tenants[0], name: "shop", replicas: [{ agent: "agent-9" }] });
+    search.value = "agent-9";
+    showOverview(overview);
+    return [...document.querySelectorAll("#tenant-rows a")].map((link) => link.textContent);
+    """
+    assert browser.execute_script(f"return (async () => {{{script}}})()") == ["shop"]
+
+
 def test_outage_has_its_full_duration_and_plots_outlive_the_agents(cluster, browser):
     def count_plot_lines():
         script = "return [...document.querySelectorAll('[data-key=commits]')].map((line) => line.getAttribute('d'))"

@@ -2,6 +2,7 @@
 
 import json
 import time
+from datetime import datetime
 
 import psycopg
 import pytest
@@ -197,3 +198,33 @@ def test_traffic_includes_replicas(cluster):
             return cluster.get_tenant("shop")["transactions_per_second"] or 0
 
         wait_until(lambda: get_rate_under_load() > 20, "the replica's transactions")
+
+        def get_plotted_rate_under_load():
+            get_rate_under_load()
+            series = fetch_console_document(cluster, "/api/tenant?name=shop").get("sample_series", [])
+            return max((sample["transactions"] for samples in series for sample in samples), default=0)
+
+        wait_until(lambda: get_plotted_rate_under_load() > 20, "the replica's transactions in the plot")
+
+
+def test_outage_that_ends_without_a_controller_is_recorded_at_its_time(cluster):
+    def has_outage(min_seconds):
+        return (fetch_console_document(cluster, "/api/tenant?name=main").get("outage_seconds") or 0) > min_seconds
+
+    def interrupt_observation():
+        """On a busy machine, the first observation after the restart may still fail, and the outage continue."""
+        cluster.stop_node("proxy-1")
+        wait_until(lambda: has_outage(3), "the outage", interval=0.2)
+        cluster.kill_node("controller-1")
+        kill_time = time.time()
+        cluster.start_node("proxy-1")
+        time.sleep(2)  # The duration of the controller's absence.
+        cluster.start_node("controller-1")
+        wait_until(lambda: not has_outage(0), "the end of the outage", interval=0.2)
+        return any(
+            "s or more: no proxy" in event["description"]
+            and kill_time - 3 < datetime.fromisoformat(event["time"]).timestamp() < kill_time + 1
+            for event in list_events(cluster)
+        )
+
+    wait_until(interrupt_observation, "an event at the last observation", timeout=120)
