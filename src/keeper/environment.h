@@ -124,7 +124,8 @@ class Environment {
   virtual EtcdSession get_etcd_session() = 0;
   virtual std::shared_ptr<object_store::ObjectStore> get_object_store() = 0;
   /// Fails unless the page servers use this keeper's bucket. Blocks, on any thread but the keeper's.
-  virtual Status check_bucket(TimelineId /*timeline*/) { return OkStatus(); }
+  /// An upload that no controller has requested also needs another keeper to use it.
+  virtual Status check_bucket(TimelineId /*timeline*/, bool /*is_requested*/) { return OkStatus(); }
   /// Whether the log may be older than the timeline's other stores; see cold/README.md.
   virtual bool is_log_cold(TimelineId /*timeline*/) { return false; }
 

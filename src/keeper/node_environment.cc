@@ -5,7 +5,6 @@
 
 #include "common/crypto.h"
 #include "keeper/store/uploader.h"
-#include "node/bucket_probe.h"
 #include "node/catalog_peers.h"
 
 namespace baton::keeper {
@@ -69,9 +68,13 @@ ConnectionId NodeEnvironment::register_connection(const rpc::ConnectionPtr& conn
 
 uint64_t NodeEnvironment::generate_random_id() { return baton::generate_random_id(); }
 
-Status NodeEnvironment::check_bucket(TimelineId timeline) {
+Status NodeEnvironment::check_bucket(TimelineId timeline, bool is_requested) {
   RETURN_IF_ERROR(check_bucket_has_shards(timeline));
-  return check_bucket_is_shared();
+  if (is_bucket_shared_) return OkStatus();
+  ASSIGN_OR_RETURN(const node::BucketAgreement agreement, probe_bucket());
+  // A recovery needs the WAL of a tenant's last keeper.
+  if (agreement != node::BucketAgreement::kPageServer || is_requested) return OkStatus();
+  return absl::UnavailableError("no other keeper has confirmed that it has this node's bucket");
 }
 
 Status NodeEnvironment::check_bucket_has_shards(TimelineId timeline) {
@@ -93,21 +96,31 @@ Status NodeEnvironment::check_bucket_has_shards(TimelineId timeline) {
                     timeline);
 }
 
-/// A keeper may first have to upload when the page servers are down.
+/// A keeper may first have to upload when the page servers are down, and the nodes that start later may have
+/// another bucket than those that have answered.
 Task<> NodeEnvironment::check_bucket_in_advance() {
   const Executor executor = thread_pools_.at(WorkKind::kUpload).get_executor();
   for (Duration delay = kBucketRetryDelay;; delay = std::min(2 * delay, kMaxBucketRetryDelay)) {
     co_await sleep_for(delay);
-    if ((co_await run_blocking(executor, [this] { return check_bucket_is_shared(); })).ok()) co_return;
+    const auto agreement = co_await run_blocking(executor, [this] { return probe_bucket(); });
+    if (agreement.ok() && *agreement == node::BucketAgreement::kMajority) co_return;
   }
 }
 
-Status NodeEnvironment::check_bucket_is_shared() {
+StatusOr<node::BucketAgreement> NodeEnvironment::probe_bucket() {
   const std::lock_guard lock(bucket_mutex_);
-  if (bucket_status_.ok() || Clock::now() < bucket_retry_time_) return bucket_status_;
-  bucket_status_ = asio::co_spawn(node_.executor, node::check_shared_bucket(&node_), asio::use_future).get();
-  bucket_retry_time_ = Clock::now() + kBucketRetryDelay;
-  return bucket_status_;
+  if (has_bucket_majority_) return node::BucketAgreement::kMajority;
+  if (Clock::now() < bucket_retry_time_) return bucket_error_;
+  auto agreement = asio::co_spawn(node_.executor, node::check_shared_bucket(&node_), asio::use_future).get();
+  if (agreement.ok()) {
+    has_bucket_majority_ = *agreement == node::BucketAgreement::kMajority;
+    if (*agreement != node::BucketAgreement::kPageServer) is_bucket_shared_ = true;
+  } else {
+    if (absl::IsFailedPrecondition(agreement.status())) is_bucket_shared_ = false;
+    bucket_error_ = agreement.status();
+    bucket_retry_time_ = Clock::now() + kBucketRetryDelay;
+  }
+  return agreement;
 }
 
 void NodeEnvironment::defer(std::function<void()> action) { asio::post(node_.executor, std::move(action)); }

@@ -10,7 +10,7 @@
 #include "keeper/recovery/etcd_control_plane.h"
 #include "keeper/recovery/marker_watch.h"
 #include "keeper/recovery/shared_memory_witness.h"
-#include "node/node.h"
+#include "node/bucket_probe.h"
 
 namespace baton::keeper {
 
@@ -31,7 +31,7 @@ class NodeEnvironment : public Environment {
   ControlPlane& get_control_plane() override { return control_plane_; }
   EtcdSession get_etcd_session() override { return marker_watch_.get_session(); }
   std::shared_ptr<object_store::ObjectStore> get_object_store() override { return node_.object_store; }
-  Status check_bucket(TimelineId timeline) override;
+  Status check_bucket(TimelineId timeline, bool is_requested) override;
   bool is_log_cold(TimelineId timeline) override { return is_log_cold_(timeline); }
   void defer(std::function<void()> action) override;
   void start_work(WorkKind kind, std::function<void()> work, std::function<void()> finish) override;
@@ -46,7 +46,8 @@ class NodeEnvironment : public Environment {
 
  private:
   Status check_bucket_has_shards(TimelineId timeline);
-  Status check_bucket_is_shared();
+  /// Repeats the probe, unless it has failed within the last kBucketRetryDelay.
+  StatusOr<node::BucketAgreement> probe_bucket();
   Task<> check_bucket_in_advance();
 
   node::Node& node_;
@@ -61,7 +62,10 @@ class NodeEnvironment : public Environment {
   ConnectionId last_connection_id_ = 0;
   std::atomic<bool> has_found_shards_ = false;
   std::mutex bucket_mutex_;
-  Status bucket_status_ = absl::UnknownError("the bucket has not been checked");
+  /// Another keeper has confirmed the bucket, and no node has contradicted it since.
+  std::atomic<bool> is_bucket_shared_ = false;
+  bool has_bucket_majority_ = false;
+  Status bucket_error_;
   TimePoint bucket_retry_time_;
 };
 

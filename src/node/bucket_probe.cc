@@ -12,30 +12,30 @@ namespace {
 constexpr Duration kRequestTimeout = 5s;
 
 struct Votes {
+  size_t node_count = 0;
   size_t running_count = 0;
   size_t matching_count = 0;
   size_t differing_count = 0;
-
-  /// Whether at least one answer matches, and at least half will.
-  [[nodiscard]] bool is_confirmed() const {
-    return matching_count >= std::max<size_t>(differing_count + running_count, 1);
-  }
 };
 
 struct Survey {
   AsyncCondition changed;
   std::string expected_content;
-  Votes of_all_nodes;
+  Votes of_keepers;
   /// The keepers can all have the same wrong settings.
   Votes of_pageservers;
   std::set<std::string> differing_ids;
 
-  std::vector<Votes*> select_votes(const proto::NodeRecord& peer) {
-    if (peer.role() == "pageserver") return {&of_all_nodes, &of_pageservers};
-    return {&of_all_nodes};
+  Votes& select_votes(const proto::NodeRecord& peer) {
+    return peer.role() == "pageserver" ? of_pageservers : of_keepers;
   }
-  [[nodiscard]] bool is_confirmed() const {
-    return of_all_nodes.is_confirmed() && of_pageservers.is_confirmed();
+  /// The counts omit this node.
+  [[nodiscard]] bool has_majority() const {
+    return of_pageservers.matching_count >=
+               std::max<size_t>(of_pageservers.differing_count + of_pageservers.running_count, 1) &&
+           (of_keepers.matching_count > 0 || of_keepers.node_count == 0) &&
+           2 * (of_keepers.matching_count + of_pageservers.matching_count) >=
+               of_keepers.node_count + of_pageservers.node_count;
   }
 };
 
@@ -62,11 +62,10 @@ Task<> request_probe(Node* node, catalog::NodePtr peer, std::shared_ptr<Survey> 
       probe.ok() ? probe->content() == survey->expected_content : absl::IsUnimplemented(probe.status());
   const bool is_differing = probe.ok() && !is_matching;
   if (is_differing) survey->differing_ids.insert(peer->node().id());
-  for (Votes* votes : survey->select_votes(*peer)) {
-    --votes->running_count;
-    votes->matching_count += is_matching ? 1 : 0;
-    votes->differing_count += is_differing ? 1 : 0;
-  }
+  Votes& votes = survey->select_votes(*peer);
+  --votes.running_count;
+  votes.matching_count += is_matching ? 1 : 0;
+  votes.differing_count += is_differing ? 1 : 0;
   survey->changed.notify_all();
 }
 
@@ -77,7 +76,7 @@ void add_bucket_probe_handler(Node& node) {
       [&node](proto::ReadBucketProbeRequest request) { return read_probe(&node, std::move(request)); });
 }
 
-Task<Status> check_shared_bucket(Node* node) {
+Task<StatusOr<BucketAgreement>> check_shared_bucket(Node* node) {
   const auto survey =
       std::make_shared<Survey>(AsyncCondition(node->executor), fmt::format("{:016x}", generate_random_id()));
   CO_RETURN_IF_ERROR(co_await run_blocking(node->blocking_executor, [&] {
@@ -88,13 +87,18 @@ Task<Status> check_shared_bucket(Node* node) {
       // The record of a lost node may have the address that this one has now.
       if (peer->node().id() == node->get_id() || peer->node().address() == node->record.node().address())
         continue;
-      for (Votes* votes : survey->select_votes(*peer)) ++votes->running_count;
+      Votes& votes = survey->select_votes(*peer);
+      votes.running_count = ++votes.node_count;
       spawn(node->executor, request_probe(node, peer, survey));
     }
   }
-  co_await survey->changed.wait_until(
-      [&] { return survey->is_confirmed() || survey->of_all_nodes.running_count == 0; });
-  if (survey->is_confirmed()) co_return OkStatus();
+  co_await survey->changed.wait_until([&] {
+    return survey->has_majority() ||
+           survey->of_keepers.running_count + survey->of_pageservers.running_count == 0;
+  });
+  if (survey->has_majority()) co_return BucketAgreement::kMajority;
+  if (survey->differing_ids.empty() && survey->of_pageservers.matching_count > 0)
+    co_return survey->of_keepers.matching_count > 0 ? BucketAgreement::kKeeper : BucketAgreement::kPageServer;
   if (survey->differing_ids.empty())
     co_return absl::UnavailableError("no page server has confirmed that it has this node's bucket");
   co_return make_error(StatusCode::kFailedPrecondition,

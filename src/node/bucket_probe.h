@@ -7,9 +7,19 @@ namespace baton::node {
 
 void add_bucket_probe_handler(Node& node);
 
-/// Writes a random object, and asks the keepers and the page servers to read it. Succeeds if a page server
-/// has it, and so do half of the page servers and half of all nodes that answer. Returns FailedPrecondition
-/// if too many lack it, and Unavailable if no page server answers.
-Task<Status> check_shared_bucket(Node* node);
+/// Who has read the object, beside a page server.
+enum class BucketAgreement {
+  /// No other keeper has, and no node lacks it.
+  kPageServer,
+  /// Another keeper has, and no node lacks it.
+  kKeeper,
+  /// Half of the page servers that answer, another keeper if there is one, and with this node a majority of
+  /// the registered keepers and page servers. Only this result is final.
+  kMajority,
+};
+
+/// Writes a random object, and asks the keepers and the page servers to read it. Returns FailedPrecondition
+/// if a node lacks it and no majority has it, and Unavailable if no page server answers.
+Task<StatusOr<BucketAgreement>> check_shared_bucket(Node* node);
 
 }  // namespace baton::node

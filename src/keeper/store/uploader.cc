@@ -231,10 +231,10 @@ void Uploader::upload_buffer(Backlog& backlog, LsnRange range, std::string buffe
   const log_client::WalArchive::EndTerm end_term{Term(entry.term()), entry.nonce()};
   environment_.run_in_background(
       WorkKind::kUpload,
-      [&environment = environment_, timeline = backlog.log->timeline, range, content, rate_bytes,
-       end_term]() -> Status {
+      [&environment = environment_, timeline = backlog.log->timeline, range, content, rate_bytes, end_term,
+       is_requested = !backlog.waiters.empty()]() -> Status {
         // All keepers discard what one of them has uploaded.
-        RETURN_IF_ERROR(environment.check_bucket(timeline));
+        RETURN_IF_ERROR(environment.check_bucket(timeline, is_requested));
         return log_client::WalArchive(environment.get_object_store(), timeline)
             .upload_in_place(range.start_lsn, *content, rate_bytes, end_term);
       },
