@@ -20,8 +20,8 @@ proof before they expire history, because an older etcd can have a shorter reten
 **Cost.** One more comparison in each transaction that changes a tenant, and about 16 bytes in every copy of the catalog for each
 controller process that has changed one. One read of the backup whenever a controller reconnects to etcd. Not measured.
 
-**Limits.** A change that is in no backup and on no running node cannot be missed by anyone. Options that were set on an older etcd before
-its rejection are discarded.
+**Limits.** A change that is in no backup and on no running node cannot be missed by anyone. A log quota that was set on an older etcd before
+its rejection is discarded; [other options are refused](bugs/older-etcd-accepts-options-and-revoked-tokens.md).
 
 ## The first start
 

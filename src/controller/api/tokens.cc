@@ -92,6 +92,8 @@ Task<Status> authenticate_token(Call* call, std::string text) {
       !is_current(*cluster, *token) ||
       (token->expires_at_us() != 0 && token->expires_at_us() <= get_cluster_time_us()))
     co_return refusal;
+  // An older copy of etcd may lack the token's revocation.
+  CO_RETURN_IF_ERROR(co_await cluster->catalog_proof.check_corroborated());
   call->token = *token;
   call->token_revision = stored->revision;
   co_return OkStatus();

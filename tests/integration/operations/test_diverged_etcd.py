@@ -115,6 +115,7 @@ def test_options_and_tokens_await_object_storage_only_after_a_restart_of_all_nod
     cluster.stop()
     start_nodes(cluster, [node_id for node_id in cluster.list_local_node_ids() if node_id != "blob-1"])
     wait_for_unproven_etcd(cluster)
+    assert client.get_status("GET", "/v1/tenants/main") == 503
     assert "etcd may be an older copy" in cluster.run("tenant", "set", "main", "--protect", check=False).stderr
     cluster.start_node("blob-1")
     wait_until(lambda: client.get_status("GET", "/v1/tenants/main") == 200, "an accepted token")
