@@ -128,6 +128,7 @@ class ControllerCrasher:
         self._interrupt_controller = None
         self._counts_reads = False
         self._write_callbacks = []
+        self._interceptors = []
         self.has_crashed = threading.Event()
         self._is_armed = threading.Event()
         self._is_armed.set()
@@ -182,6 +183,20 @@ class ControllerCrasher:
         self._write_callbacks = [lambda: None] * (write_count - 1) + [run_callback]
         return result
 
+    def intercept_operation_write(self, callback):
+        """Withholds the next write of an operation from etcd until it times out, and calls `callback` meanwhile.
+        Returns the future of the transaction."""
+        transaction = Future()
+
+        def intercept_request(request):
+            try:
+                callback()
+            finally:
+                transaction.set_result(json.loads(request[request.index(b"{") :]))
+
+        self._interceptors = [intercept_request]
+        return transaction
+
     def restart_controller(self, write_count=0):
         """Starts the controller. Its writes wait until it is armed with write_count."""
         self._is_armed.clear()
@@ -207,6 +222,9 @@ class ControllerCrasher:
             if controller in select.select([controller, etcd], [], [])[0]:
                 if not (request := controller.recv(1 << 20)):
                     return
+                if self._interceptors and b'"success"' in request and self.OPERATION_PREFIX in request:
+                    self._interceptors.pop()(request)
+                    continue
                 if b'"success"' in request and any(prefix in request for prefix in self._key_prefixes):
                     self._is_armed.wait()
                     if self._write_callbacks:

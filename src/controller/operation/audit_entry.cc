@@ -82,7 +82,6 @@ proto::AuditEntry make_audit_entry(const proto::Operation& operation,
                                    const std::optional<proto::TenantRecord>& tenant) {
   proto::AuditEntry entry;
   entry.set_id(operation.id());
-  entry.set_time_us(operation.updated_at_us());
   *entry.mutable_actor() = operation.actor();
   entry.set_action(get_kind_name(operation));
   entry.set_tenant_name(operation.tenant_name());

@@ -29,7 +29,8 @@ Status guard_retention(const StepContext& context, TenantRecord& updated) {
   updated.set_pending_retention_seconds(updated.retention_seconds());
   updated.set_pending_retention_at_us(original.pending_retention_seconds() == updated.retention_seconds()
                                           ? original.pending_retention_at_us()
-                                          : context.observations.time_us + kDestructionDelay.count());
+                                          : context.observations.clocks.latest_us +
+                                                kDestructionDelay.count());
   updated.set_retention_seconds(original.retention_seconds());
   return OkStatus();
 }

@@ -2,6 +2,7 @@
 
 #include "common/crypto.h"
 #include "controller/recovery/tenant_recovery.h"
+#include "controller/tenant/retention_clock.h"
 #include "controller/tenant/tenant_creation.h"
 #include "controller/tenant/tenant_deletion.h"
 #include "controller/tenant/tenant_flush.h"
@@ -19,6 +20,12 @@ class ClusterEnvironment : public OperationEnvironment {
   explicit ClusterEnvironment(Cluster& cluster) : cluster_(&cluster), notified_(cluster.node.executor) {}
 
   int64_t get_time_us() override { return get_unix_time_us(); }
+  ClockReadings read_clocks(const proto::TenantRecord& plan) override {
+    return {.cluster_us = get_cluster_time_us(),
+            .earliest_us = get_earliest_time_us(),
+            .latest_us = get_latest_time_us(),
+            .compute_us = cluster_->estimate_compute_time_us(plan)};
+  }
   uint64_t generate_id() override { return generate_random_id(); }
   Task<> wait_for_notification(Duration timeout) override { co_await notified_.wait(Clock::now() + timeout); }
   void notify_waiters() override { notified_.notify_all(); }

@@ -18,7 +18,7 @@ bool purges_now(const Operation& operation) {
 std::vector<DeletionState> assess_deletions(const StepContext& context) {
   std::vector<catalog::TenantPtr> tenants;
   if (context.tenant) tenants.push_back(std::make_shared<TenantRecord>(*context.tenant));
-  return assess_retention(context.deletions, tenants, context.observations.time_us);
+  return assess_retention(context.deletions, tenants, context.observations.clocks.earliest_us);
 }
 
 /// Each transaction has one Deletion, because a tenant can have more of them than etcd accepts in one.
@@ -37,13 +37,13 @@ std::optional<Transition> mark_name_reused(const StepContext& context, const Ten
 
 void schedule_purge(const StepContext& context, TenantRecord& record) {
   if (record.purge_at_us() == 0)
-    record.set_purge_at_us(context.observations.time_us + kDestructionDelay.count());
+    record.set_purge_at_us(context.observations.clocks.latest_us + kDestructionDelay.count());
 }
 
 Action delete_active_tenant(const StepContext& context) {
   const Operation& operation = context.operation;
   TenantRecord record = *context.tenant;
-  if (operation.is_internal() && !is_expired(record, context.observations.time_us))
+  if (operation.is_internal() && !is_expired(record, context.observations.clocks.earliest_us))
     return context.finish_operation(absl::AbortedError("the tenant's expiry has changed"));
   if (purges_now(operation)) {
     if (auto transition = mark_name_reused(context, record)) return *transition;

@@ -42,15 +42,16 @@ Task<StatusOr<Operation>> OperationExecutor::submit_operation(Operation operatio
   const Attempt attempt = begin_attempt(operation);
   const int64_t start_time_us = environment_.get_time_us();
   operation.set_updated_at_us(start_time_us);
+  bool stores_refusal = !operation.request_hash().empty();
   for (int64_t reply_time_us = start_time_us;; co_await environment_.wait_for_notification(kPollInterval)) {
-    StatusOr<Operation> stored =
-        co_await attempt_submission(operation, get_elapsed_time(start_time_us) >= kPreemptionDelay);
+    StatusOr<Operation> stored = co_await attempt_submission(
+        operation, get_elapsed_time(start_time_us) >= kPreemptionDelay, &stores_refusal);
     if (stored.ok() && stored->is_refused()) co_return get_error(*stored);
     if (stored.ok() && stored->executor_id() == *attempt)
       spawn(co_await asio::this_coro::executor, run_attempt(operation.tenant_name(), attempt));
     if (absl::IsAborted(stored.status())) {
       if (operation.is_internal() || get_elapsed_time(start_time_us) >= kSubmissionTimeout) {
-        if (operation.request_hash().empty()) co_return stored;
+        if (!stores_refusal) co_return stored;
         if (operation.error_code() == 0) set_error(stored.status(), operation);
       }
       reply_time_us = environment_.get_time_us();
@@ -159,7 +160,8 @@ Task<Status> OperationExecutor::store_transition(const VersionedRecords& records
   const Operation summary = summarize_operation(operation);
   if (!operation.is_internal()) add_write(get_operation_key(operation.id()), &summary);
   if (is_done && (!operation.is_internal() || !operation.changes().empty())) {
-    const proto::AuditEntry entry = make_audit_entry(operation, records.tenant);
+    proto::AuditEntry entry = make_audit_entry(operation, records.tenant);
+    entry.set_time_us(environment_.read_clocks({}).cluster_us);
     add_write(get_audit_key(entry), &entry);
   }
   std::vector<catalog::RevisionCondition> conditions;
@@ -173,14 +175,13 @@ Task<Status> OperationExecutor::check_token(Operation operation) {
   CO_ASSIGN_OR_RETURN(const auto entry, co_await environment_.read_key(get_token_key(operation)));
   const int64_t expires_at_us = operation.token_expires_at_us();
   if (entry && entry->revision == operation.token_revision() &&
-      (expires_at_us == 0 || expires_at_us > environment_.get_time_us()))
+      (expires_at_us == 0 || expires_at_us > environment_.read_clocks({}).cluster_us))
     co_return OkStatus();
   co_return make_error(StatusCode::kUnauthenticated,
                        "token {:?} was revoked or has expired during the request", operation.actor().name());
 }
 
 Task<StatusOr<Operation>> OperationExecutor::refuse_operation(Operation operation, Status cause) {
-  if (operation.request_hash().empty()) co_return cause;
   operation = summarize_operation(std::move(operation));
   set_error(cause, operation);
   operation.set_is_refused(true);
@@ -206,7 +207,8 @@ Task<Status> OperationExecutor::take_over_operation(VersionedRecords records, st
   co_return OkStatus();
 }
 
-Task<StatusOr<Operation>> OperationExecutor::attempt_submission(Operation operation, bool may_preempt) {
+Task<StatusOr<Operation>> OperationExecutor::attempt_submission(Operation operation, bool may_preempt,
+                                                                bool* stores_refusal) {
   CO_ASSIGN_OR_RETURN(VersionedRecords records, co_await read_records(operation.tenant_name()));
   CO_ASSIGN_OR_RETURN(const auto stored,
                       co_await read_record<Operation>(get_operation_key(operation.id()), &records));
@@ -219,11 +221,15 @@ Task<StatusOr<Operation>> OperationExecutor::attempt_submission(Operation operat
   Status refusal = get_error(operation);
   if (is_name_free || (operation.has_creation() && !running.has_deletion()))
     refusal.Update(check_request(operation, records.tenant));
+  if (!refusal.ok() && !*stores_refusal) co_return refusal;
   if (!refusal.ok()) co_return co_await refuse_operation(operation, refusal);
   if (is_name_free) {
     operation.set_accepted_at_us(environment_.get_time_us());
     const Transition transition{operation, records.tenant};
-    CO_RETURN_IF_ERROR(co_await store_transition(records, transition));
+    const Status status = co_await store_transition(records, transition);
+    // Unless it is Aborted, the write can still reach etcd. Only a stored refusal makes its condition fail.
+    if (!absl::IsAborted(status) && !operation.is_internal()) *stores_refusal = true;
+    CO_RETURN_IF_ERROR(status);
     co_return operation;
   }
   if (may_preempt && preempts_operation(operation, records)) {
@@ -251,6 +257,7 @@ Task<> OperationExecutor::run_attempt(std::string name, Attempt attempt) {
     Status status = records.status();
     while (status.ok() && records->operation.executor_id() == *attempt) {
       observations.time_us = environment_.get_time_us();
+      observations.clocks = environment_.read_clocks(observations.plan);
       observations.resumed_at_us = get_resumption_time_us();
       if (!rejection.empty()) records->operation.set_abort_reason(rejection);
       if (observations.has_stop_expired && observations.has_stop_expired())
@@ -294,7 +301,9 @@ Duration OperationExecutor::get_elapsed_time(int64_t start_time_us) {
 }
 
 int64_t OperationExecutor::get_resumption_time_us() {
-  return get_elapsed_time(active_at_us_) > kMaxInterruption ? environment_.get_time_us() : resumed_at_us_;
+  const int64_t time_us = environment_.get_time_us();
+  // After the clock was set back, a resumption in its future would cancel every operation.
+  return get_elapsed_time(active_at_us_) > kMaxInterruption ? time_us : std::min(resumed_at_us_, time_us);
 }
 
 }  // namespace baton::controller

@@ -21,6 +21,8 @@ class OperationEnvironment {
   virtual ~OperationEnvironment() = default;
 
   virtual int64_t get_time_us() = 0;
+  /// `plan` is that of the Observations, and may be empty.
+  virtual ClockReadings read_clocks(const proto::TenantRecord& plan) = 0;
   virtual uint64_t generate_id() = 0;
   /// Returns after `timeout`, or earlier after notify_waiters.
   virtual Task<> wait_for_notification(Duration timeout) = 0;
@@ -46,7 +48,8 @@ class OperationExecutor {
 
   /// Waits until the tenant has no other operation, stores `operation` and starts it. If one with its id is
   /// stored already, returns that one. An `operation` that has an error is refused with it. The refusal of
-  /// one with a request_hash is stored, and so applies to its repetitions.
+  /// one with a request_hash is stored, and so applies to its repetitions. So is a refusal that follows an
+  /// acceptance with an unknown outcome.
   Task<StatusOr<proto::Operation>> submit_operation(proto::Operation operation);
   /// Returns the stored operation once it is DONE, or after `timeout`.
   Task<StatusOr<proto::Operation>> wait_for_operation(uint64_t id, Duration timeout);
@@ -75,7 +78,8 @@ class OperationExecutor {
   Task<bool> is_abandoned(proto::Operation operation);
   Task<Status> take_over_operation(VersionedRecords records, std::string abort_reason);
   /// Returns Aborted if it should be called again.
-  Task<StatusOr<proto::Operation>> attempt_submission(proto::Operation operation, bool may_preempt);
+  Task<StatusOr<proto::Operation>> attempt_submission(proto::Operation operation, bool may_preempt,
+                                                      bool* stores_refusal);
   Task<> run_attempt(std::string name, Attempt attempt);
   Duration get_elapsed_time(int64_t start_time_us);
   /// See Observations::resumed_at_us.

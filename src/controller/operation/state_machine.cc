@@ -72,7 +72,7 @@ bool is_retention_due(const TenantRecord& tenant, int64_t time_us) {
 
 Transition finish_cleanup(const StepContext& context) {
   Transition transition = context.finish_operation(OkStatus());
-  if (transition.tenant && is_retention_due(*transition.tenant, context.observations.time_us)) {
+  if (transition.tenant && is_retention_due(*transition.tenant, context.observations.clocks.earliest_us)) {
     transition.operation = context.begin_commit().operation;
     transition.operation.set_step(Operation::DONE);
     transition.tenant->set_retention_seconds(transition.tenant->pending_retention_seconds());
@@ -252,7 +252,8 @@ bool is_visible(const proto::Actor& actor, const TenantRecord& tenant) {
 
 TenantRecord end_history(const StepContext& context) {
   TenantRecord record = *context.tenant;
-  record.mutable_history_end()->set_time_us(context.observations.time_us);
+  record.mutable_history_end()->set_time_us(context.observations.clocks.cluster_us);
+  record.mutable_history_end()->set_retention_start_us(context.observations.clocks.latest_us);
   const Operation& operation = context.operation;
   if (operation.is_internal() ? record.is_expiry_unprivileged() : !operation.actor().is_admin())
     record.set_min_retention_seconds(kDestructionDelay / 1s);

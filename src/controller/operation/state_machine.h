@@ -52,9 +52,20 @@ struct Records {
   Status token_status;
 };
 
+/// One instant on several clocks; see tenant/retention_clock.h.
+struct ClockReadings {
+  int64_t cluster_us = 0;
+  int64_t earliest_us = 0;
+  int64_t latest_us = 0;
+  /// On the clock that will date the commits of the planned timeline.
+  int64_t compute_us = 0;
+};
+
 /// What one attempt has learned. It is never stored, so an attempt after a takeover starts without it.
 struct Observations {
+  /// On this controller's clock, which measures only interruptions.
   int64_t time_us = 0;
+  ClockReadings clocks;
   /// When this controller last continued after over kMaxInterruption, during which it was frozen or lacked
   /// etcd.
   int64_t resumed_at_us = 0;

@@ -27,7 +27,8 @@ TEST(StateMachineTest, PendingRetentionAppliesExactlyAtTheEndOfItsDelay) {
   tenant.set_pending_retention_at_us(kDestructionDelay.count());
   EXPECT_FALSE(derive_operation(tenant, kDestructionDelay.count() - 1).has_value());
 
-  Observations observations{.time_us = kDestructionDelay.count()};
+  Observations observations{.time_us = kDestructionDelay.count(),
+                            .clocks = {.earliest_us = kDestructionDelay.count()}};
   records.operation = derive_operation(tenant, observations.time_us).value();
   Action action = get_next_action(records, observations);
   for (; std::holds_alternative<Effect>(action); action = get_next_action(records, observations))
