@@ -279,11 +279,10 @@ Status remove_unreferenced_objects(ObjectStore& objects, const MemberCheck& chec
   DeletionCandidates candidates(objects);
   for (const std::string& key : keys) RETURN_IF_ERROR(candidates.add_object(key));
   std::map<ShardKey, uint64_t> generations_by_member;
-  std::optional<TimelineId> replacing_timeline;
+  std::optional<std::pair<ShardKey, ManifestVersion>> deleter;
   const auto withdraw_references = [&](const ShardKey& member, const proto::Manifest& manifest) {
     generations_by_member[member] = manifest.generation();
-    if (get_series_start(manifest.generation()) != 0 && has_unlinked_all(manifest, keys))
-      replacing_timeline = member.timeline;
+    if (has_unlinked_all(manifest, keys)) deleter.emplace(member, get_version(manifest));
     return candidates.withdraw_references(manifest);
   };
   ASSIGN_OR_RETURN(std::set<ShardKey> active_members,
@@ -294,11 +293,18 @@ Status remove_unreferenced_objects(ObjectStore& objects, const MemberCheck& chec
     ASSIGN_OR_RETURN(active_members,
                      visit_member_manifests(objects, family, {}, cutoff_time_us, withdraw_references));
   }
-  if (!candidates.get_keys().empty()) RETURN_IF_ERROR(check_members(family, active_members));
   // A manifest that replaces a missing one has listed the objects that it unlinks, so those are obsolete.
+  const bool is_deleter_replacement = deleter && get_series_start(generations_by_member[deleter->first]) != 0;
   for (const auto& [member, generation] : generations_by_member) {
-    if (member.timeline != replacing_timeline)
+    if (!is_deleter_replacement || member.timeline != deleter->first.timeline)
       candidates.withdraw_objects_of_missing_manifest(member, generation);
+  }
+  if (candidates.get_keys().empty()) return OkStatus();
+  RETURN_IF_ERROR(check_members(family, active_members));
+  // A request that was retried may have spanned a replacement of the bucket. The deletion is not retried.
+  if (deleter) {
+    const Status status = read_active_manifest(objects, deleter->first, deleter->second).status();
+    if (!status.ok()) return make_error(StatusCode::kUnavailable, "{}", status);
   }
   return candidates.remove_objects();
 }
@@ -399,7 +405,16 @@ Status delete_shards(ObjectStore& objects, const MemberCheck& check_members, Tim
     ASSIGN_OR_RETURN(const auto uploaded_keys, list_uploads(objects, *member));
     layer_keys.insert(uploaded_keys.begin(), uploaded_keys.end());
   }
-  RETURN_IF_ERROR(remove_unreferenced_objects(objects, check_members, family,
+  // Detects a replacement of the bucket, as the last read of an ACTIVE deleter's manifest does.
+  const auto check_members_and_tombstone = [&](TimelineId,
+                                               const std::set<ShardKey>& active_members) -> Status {
+    RETURN_IF_ERROR(check_members(family, active_members));
+    const ShardKey member = *parse_shard_key(manifest_keys.front());
+    const StatusOr<StoredManifest> stored = read_manifest_or_header(objects, to_string(member));
+    if (stored.ok() && stored->manifest.state() == proto::Manifest::DELETED) return OkStatus();
+    return make_error(StatusCode::kUnavailable, "cannot read the tombstone of {} again", to_string(member));
+  };
+  RETURN_IF_ERROR(remove_unreferenced_objects(objects, check_members_and_tombstone, family,
                                               {layer_keys.begin(), layer_keys.end()}, cutoff_time_us));
 
   // The manifests go last, because only they name the family.

@@ -47,6 +47,26 @@ TEST_F(RestorationTest, RestoresCurrentRunsAndKeepsTheCopysHistory) {
   expect_cold_content(kKey, shard_.lsn);
 }
 
+TEST_F(RestorationTest, DeletionThatSpansTheRollbackDeletesNothing) {
+  write_run();
+  copy_bucket();
+  const std::vector<std::string> copied_keys = list_objects();
+  const auto roll_back = [&](TimelineId, const std::set<ShardKey>&) {
+    roll_back_bucket();
+    return OkStatus();
+  };
+  const auto layer_keys = get_layer_keys(shard_.stored.manifest.runs());
+  proto::Manifest manifest = shard_.stored.manifest;
+  unlink_runs(manifest, 0, manifest.runs_size(), 0);
+  ASSERT_OK(write_manifest(*bucket_, to_string(kKey), manifest, shard_.stored.etag));
+
+  EXPECT_TRUE(absl::IsUnavailable(remove_unreferenced_objects(*bucket_, roll_back, kKey.timeline,
+                                                              {layer_keys.begin(), layer_keys.end()})));
+  EXPECT_EQ(list_objects(), copied_keys);
+  EXPECT_TRUE(absl::IsUnavailable(delete_shards(*bucket_, roll_back, kKey.timeline)));
+  EXPECT_EQ(list_objects(), copied_keys);
+}
+
 TEST_F(RestorationTest, RestoresAShardThatTheCopyLacks) {
   write_run();
   roll_back_bucket();
