@@ -116,6 +116,9 @@ Task<> TenantSupervisor::retire_replicas() {
 
 void TenantSupervisor::handle_view_change() {
   if (!shutdown_cause_.ok()) return;
+  for (const auto& replica : replicas_) {
+    if (const Status status = replica->check_log_is_open(); !status.ok()) replica->end_compute(status);
+  }
   for (const auto& [keeper_id, state] : get_view().get_states()) {
     const Lsn flush_lsn(state.flush_lsn());
     if (Term(state.writer().term()) > writer_origin_.term) {
