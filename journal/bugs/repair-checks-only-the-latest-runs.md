@@ -13,7 +13,7 @@ No replica started from a checkpoint before the last base run. A missing snapsho
 - `tenant flush` checks all runs and history objects. It uploads what the owner or a follower has cached, and fails for positions that neither runs nor archived WAL reach.
 - A branch checks the layers that it inherits. It starts from earlier runs and replays the WAL, also without the snapshot, or it is refused.
 
-**What remains.** A branch between the copy and the repair, except at a sealed position, needs WAL that may be lost, and the flush does not report that. A deletion in transit cannot be prevented, so its layers are lost
+**What remains.** A branch between the copy and the repair, except at a sealed position, needs WAL that may be lost; the flush [prints that range](flush-is-silent-about-lost-wal.md). A deletion in transit cannot be prevented, so its layers are lost
 if no cache has them or their merge, and their WAL is gone. A branch at the end of a damaged tenant inherits the damage unless WAL replaces it, so that the tenant can still be recovered and undeleted.
 
 **Cost.** A flush lists the retained layers, and a branch the inherited ones, with a request per 1,000. A repair also uploads cached history before it commits. Not measured.

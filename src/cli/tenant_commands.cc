@@ -368,6 +368,16 @@ Status delete_tenant(ApiClient& api, const Arguments& arguments) {
 
 Status flush_tenant(ApiClient& api, const Arguments& arguments) {
   ASSIGN_OR_RETURN(const Json result, api.send_request("POST", make_tenant_path(arguments.name, "/flush")));
+  for (const Json& gap : result.value("lost_wal", Json::array())) {
+    fmt::print(
+        stderr,
+        "baton: the current data of {} is in object storage, but its WAL from {} to {} is not, as when the "
+        "bucket was replaced by an older copy. Branches and restores in that range can fail\n",
+        arguments.name, gap.value("start_lsn", ""), gap.value("end_lsn", ""));
+  }
+  if (result.contains("wal_check_error"))
+    fmt::print(stderr, "baton: the WAL of its restore points was not checked: {}\n",
+               result.value("wal_check_error", ""));
   if (arguments.is_json) print_json(result);
   return OkStatus();
 }

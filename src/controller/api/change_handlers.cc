@@ -3,6 +3,7 @@
 #include "controller/api/tokens.h"
 #include "controller/operation/executor.h"
 #include "controller/operation/requests.h"
+#include "controller/tenant/lost_wal.h"
 #include "controller/tenant/tenant_flush.h"
 #include "controller/tenant/tenant_options.h"
 #include "tenant_client/absolute_time.h"
@@ -143,7 +144,15 @@ Task<StatusOr<Json>> flush_tenant(Call* call) {
   proto::FlushTenantRequest request;
   request.set_name(tenant.name());
   CO_RETURN_IF_ERROR((co_await controller::flush_tenant(call->cluster, request)).status());
-  co_return Json{{"name", tenant.name()}};
+  Json result = {{"name", tenant.name()}};
+  // The flush itself needs no access of the controller to object storage.
+  const auto gaps = co_await list_lost_wal(call->cluster, tenant);
+  if (!gaps.ok()) result["wal_check_error"] = std::string(gaps.status().message());
+  for (const proto::WalGap& gap : gaps.value_or(std::vector<proto::WalGap>())) {
+    result["lost_wal"].push_back(
+        {{"start_lsn", to_string(Lsn(gap.start_lsn()))}, {"end_lsn", to_string(Lsn(gap.end_lsn()))}});
+  }
+  co_return result;
 }
 
 Task<StatusOr<Json>> swap_primary(Call* call) {

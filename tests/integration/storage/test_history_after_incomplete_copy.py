@@ -1,6 +1,7 @@
 """An older or incomplete copy of the bucket costs only the history whose layers and WAL exist nowhere."""
 
 import contextlib
+import json
 import re
 
 import psycopg
@@ -127,6 +128,33 @@ def test_flush_names_lost_restore_points_and_the_others_remain(new_cluster):
     assert read_branch(cluster, "old", first_lsn) == expected
     cluster.run("tenant", "split", TENANT)
     assert get_digest(cluster, TENANT) == current_digest
+
+
+def test_flush_prints_the_retained_wal_that_an_older_copy_lacks(new_cluster):
+    def list_lost_ranges():
+        result = cluster.run("tenant", "flush", TENANT, "--json", timeout=60)
+        ranges = [(gap["start_lsn"], gap["end_lsn"]) for gap in json.loads(result.stdout).get("lost_wal", [])]
+        assert re.findall(r"WAL from (\S+) to (\S+)", result.stderr) == ranges
+        return ranges
+
+    cluster = new_cluster
+    start_with_items(cluster, node_options={**TRIMMING_OPTIONS, "pageserver.deletion_delay": "1s"})
+    [(kept_lsn,)] = cluster.query("SELECT pg_current_wal_flush_lsn()::text", name=TENANT)
+    assert list_lost_ranges() == []
+    with lose_uploads(cluster):
+        update_items(cluster, TENANT)
+        [(lost_lsn,)] = cluster.query("SELECT pg_current_wal_flush_lsn()::text", name=TENANT)
+        cluster.query("CREATE TABLE staging AS SELECT repeat('x', 500) FROM generate_series(1, 60000)", name=TENANT)
+        cluster.run("tenant", "flush", TENANT)
+
+    ranges = list_lost_ranges()
+
+    assert ranges
+    comparison = "SELECT %s::pg_lsn <= %s::pg_lsn, %s::pg_lsn <= %s::pg_lsn"
+    assert cluster.query(comparison, [kept_lsn, ranges[0][0], lost_lsn, ranges[-1][1]]) == [(True, True)]
+    cluster.run("tenant", "set", TENANT, "--retention", "1s")
+    cluster.query("CREATE TABLE later ()", name=TENANT)
+    wait_until(lambda: not list_lost_ranges(), "the expiry of the range")
 
 
 def test_replica_starts_from_history_that_the_repair_has_uploaded(new_cluster):
