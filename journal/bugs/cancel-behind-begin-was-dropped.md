@@ -14,11 +14,11 @@ The proxy addressed the cancel to the oldest unanswered request. That was the `B
 
 ## Fix
 
-When a request finishes without an error, the cancel passes to the next one, provided that the client had sent that request before the cancel.
+The cancel passes to the next request, provided that the client had sent that request before the cancel. [The compute decides that](one-cancel-interrupted-two-statements.md).
 
 ## Cost
 
-A statement that catches its cancel in PL/pgSQL lets it pass to the next pipelined request too.
+None.
 
 ## Test
 

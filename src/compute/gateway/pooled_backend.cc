@@ -55,26 +55,42 @@ uint64_t command_offset = 0;
 std::atomic<uint64_t> cancelable_offset = UINT64_MAX;
 bool is_statement_cancelable = true;
 bool has_deferred_statistics = false;
-/// A statement can catch a cancel, which must not fail the next statement of its Query.
-std::atomic<bool> has_raised_cancel = false;
+/// The `canceled_input_bytes` of the cancel that was raised during the current message, or 0.
+std::atomic<uint64_t> raised_cancel_bytes = 0;
 
 IndexQueue& get_run_queue() { return shared_state.pools[own_backend->pool_index].run_queue; }
 
-bool is_request_canceled(const SessionSlot& session) {
-  return session.task == SessionTask::kServe && session.canceled_request_number == session.request_number &&
-         cancelable_offset < session.canceled_input_bytes;
+/// Raises the pending cancel of `session` if it applies to the current message, and returns whether it did.
+/// This consumes the cancel, so it fails no later statement even if this one catches it.
+bool raise_pending_cancel(SessionSlot& session) {
+  uint64_t input_bytes = session.canceled_input_bytes;
+  if (session.task != SessionTask::kServe || cancelable_offset >= input_bytes ||
+      !session.canceled_input_bytes.compare_exchange_strong(input_bytes, 0)) {
+    return false;
+  }
+  raised_cancel_bytes = input_bytes;
+  StatementCancelHandler(SIGINT);
+  return true;
+}
+
+/// PostgreSQL discards an unprocessed cancel between two messages, so it becomes pending again.
+void restore_unprocessed_cancel() {
+  const uint64_t input_bytes = raised_cancel_bytes;
+  if (input_bytes == 0) return;
+  raised_cancel_bytes = 0;
+  uint64_t expected_bytes = 0;
+  if (QueryCancelPending)
+    claimed_session->canceled_input_bytes.compare_exchange_strong(expected_bytes, input_bytes);
 }
 
 /// The gateway's signal may arrive after this backend has changed sessions, so the slot says what it means.
 void handle_session_signal(int /*signal_number*/) {
-  const SessionSlot* session = claimed_session;
+  SessionSlot* session = claimed_session;
   if (session == nullptr) return;
   if (session->is_terminated) {
     die(SIGTERM);
-  } else if (is_request_canceled(*session)) {
-    has_raised_cancel = true;
-    StatementCancelHandler(SIGINT);
-  } else if (session->deadlocked_request_number == session->request_number) {
+  } else if (!raise_pending_cancel(*session) &&
+             session->deadlocked_request_number == session->request_number) {
     abort_own_lock_wait();
   }
 }
@@ -94,6 +110,7 @@ void report_state() {
 }
 
 void finish_request() {
+  cancelable_offset.store(UINT64_MAX, std::memory_order_relaxed);
   finish_slot_reads();
   report_state();
   if (claimed_session->task == SessionTask::kServe) ++claimed_session->request_number;
@@ -298,7 +315,7 @@ bool select_session() {
 
 bool prepare_command() {
   cancelable_offset.store(UINT64_MAX, std::memory_order_relaxed);
-  has_raised_cancel.store(false, std::memory_order_relaxed);
+  restore_unprocessed_cancel();
   clear_deadlock_error();
   const bool is_opening = select_session();
   command_offset = claimed_session->consumed_input_bytes;
@@ -313,8 +330,7 @@ void start_statement(int tag) {
   is_statement_cancelable = tag != CMDTAG_BEGIN && tag != CMDTAG_START_TRANSACTION &&
                             tag != CMDTAG_SAVEPOINT && tag != CMDTAG_RELEASE && tag != CMDTAG_ROLLBACK;
   cancelable_offset.store(is_statement_cancelable ? command_offset : UINT64_MAX, std::memory_order_relaxed);
-  if (is_request_canceled(*claimed_session) && !has_raised_cancel.exchange(true))
-    StatementCancelHandler(SIGINT);
+  raise_pending_cancel(*claimed_session);
 }
 
 void start_command(int type) {

@@ -90,12 +90,12 @@ Status SessionTable::handle_message(Origin origin, const link::Message& message)
       slot.received_input_bytes += message.body.size();
       append_input(session, message.body);
       break;
-    case MessageType::kCancel: {
-      ASSIGN_OR_RETURN(const uint64_t request_number, link::parse_number(message.body));
-      cancel_request(session, request_number);
+    case MessageType::kCancel:
+      // The body's request may have finished while its reply is held, so the cancel is not limited to it.
+      RETURN_IF_ERROR(link::parse_number(message.body).status());
+      cancel_request(session);
       interrupt_backend(session);
       break;
-    }
     case MessageType::kCredit: {
       ASSIGN_OR_RETURN(const uint64_t credit_bytes, link::parse_number(message.body));
       slot.send_limit_bytes += credit_bytes;
@@ -166,7 +166,8 @@ void SessionTable::move_session(Session& session, Origin origin) {
   session.origin = origin;
   session.owed_credit_bytes = 0;
   slot.consumed_input_bytes = slot.received_input_bytes = slot.pipelined_input_bytes = 0;
-  slot.canceled_request_number = slot.deadlocked_request_number = kNoRequest;
+  slot.canceled_input_bytes = 0;
+  slot.deadlocked_request_number = kNoRequest;
   slot.reported_transaction_mode = 0;
   slot.send_limit_bytes = slot.sent_bytes + link::kWindowBytes;
   link::append_reply(
@@ -208,7 +209,8 @@ SessionTable::Session* SessionTable::create_session(Origin origin, const link::M
   slot.read_slot_mask = slot.pipelined_input_bytes = 0;
   slot.lost_request_number = kNoRequest;
   slot.send_limit_bytes = link::kWindowBytes;
-  slot.canceled_request_number = slot.deadlocked_request_number = kNoRequest;
+  slot.canceled_input_bytes = 0;
+  slot.deadlocked_request_number = kNoRequest;
   slot.input.reset_positions();
 
   Session& session = *sessions_[index];
@@ -284,9 +286,8 @@ void SessionTable::resume_pinned_session(Session& session) {
 }
 
 /// As in PostgreSQL, a cancel request does not affect what the client sends later.
-void SessionTable::cancel_request(Session& session, uint64_t request_number) {
+void SessionTable::cancel_request(Session& session) {
   SessionSlot& slot = shared_state.sessions[session.index];
-  slot.canceled_request_number = request_number;
   slot.canceled_input_bytes = slot.received_input_bytes.load();
   cancel_queued_request(session);
 }
@@ -294,7 +295,7 @@ void SessionTable::cancel_request(Session& session, uint64_t request_number) {
 void SessionTable::cancel_queued_request(Session& session) {
   if (session.phase != Phase::kQueued || !scheduler_.withdraw_session(session.index)) return;
   SessionSlot& slot = shared_state.sessions[session.index];
-  if (slot.task != SessionTask::kServe || slot.canceled_request_number != slot.request_number) return;
+  if (slot.task != SessionTask::kServe || slot.canceled_input_bytes <= slot.consumed_input_bytes) return;
   std::string input(slot.input.get_size(), '\0');
   slot.input.peek_bytes(input);
   const std::optional<size_t> request_bytes = find_cancelable_request_size(input);
@@ -306,6 +307,7 @@ void SessionTable::cancel_queued_request(Session& session) {
   scheduler_.dequeue_session(session.index);
   session.phase = Phase::kIdle;
   session.canceled_request.emplace();
+  slot.canceled_input_bytes = 0;
   const std::string reply = make_error_response("ERROR", "57014", "canceling statement due to user request");
   slot.sent_bytes += reply.size();
   std::string& batch = session.origin.connection->get_batch();
@@ -361,7 +363,7 @@ void SessionTable::signal_session(uint64_t session_key, int signal_number) {
       session.phase = Phase::kIdle;
     }
   } else if (session.phase == Phase::kQueued || slot.is_in_request) {
-    cancel_request(session, slot.request_number);
+    cancel_request(session);
   }
   interrupt_backend(session);
   schedule_session(session);

@@ -113,7 +113,7 @@ class SessionTable final : Scheduler::Host {
   /// Makes a backend look at the session's input, or destroys a session that has ended.
   void schedule_session(Session& session);
   void resume_pinned_session(Session& session);
-  void cancel_request(Session& session, uint64_t request_number);
+  void cancel_request(Session& session);
   /// Answers a canceled request that no backend has claimed. schedule_session() must follow.
   void cancel_queued_request(Session& session);
   void skip_canceled_request(Session& session);

@@ -62,14 +62,14 @@ struct alignas(kCacheLineBytes) SessionSlot {
   std::atomic<uint64_t> lost_request_number;
   /// The value of `sent_bytes` at which the backend waits for credit.
   std::atomic<uint64_t> send_limit_bytes;
-  std::atomic<uint64_t> canceled_request_number;
-  /// The cancel applies to the messages that start below this value of `consumed_input_bytes`.
-  std::atomic<uint64_t> canceled_input_bytes;
   /// The value that `consumed_input_bytes` has once the input is empty.
   std::atomic<uint64_t> received_input_bytes;
   /// How often the proxy has acknowledged kOutsideEffectKey.
   std::atomic<uint64_t> acknowledged_effect_count;
 
+  /// A pending cancel applies to the first cancelable message that starts below this value of
+  /// `consumed_input_bytes`. The gateway sets it, and the process that delivers the cancel resets it to 0.
+  std::atomic<uint64_t> canceled_input_bytes;
   /// The replies with kSlotResultKey. The backend increments it, and the gateway decrements it.
   std::atomic<uint64_t> unacknowledged_reply_count;
   /// By the index of a replication slot, whose mutex protects the element: its creation_count, if its

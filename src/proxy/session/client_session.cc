@@ -196,9 +196,20 @@ uint64_t ClientSession::get_drain_limit_offset() const {
 
 void ClientSession::send_requests() {
   if (phase_ != Phase::kAttached || is_closed_by_compute_ || is_interrupted_) return;
+  const uint64_t limit_offset = std::min(get_send_limit_offset(), get_drain_limit_offset());
+  // Repeating the notices can take as long as the whole statement.
+  if (is_cancel_pending_ && (!is_restoring_transaction() || view_.is_repeating_notice()) &&
+      !std::exchange(is_cancel_sent_, true)) {
+    // The compute applies the cancel to the input that precedes it on the link.
+    send_input(std::min(limit_offset, cancel_offset_));
+    output_.send_cancel(request_number_);
+  }
+  send_input(limit_offset);
+}
+
+void ClientSession::send_input(uint64_t limit_offset) {
   const uint64_t sent_offset = requests_.get_sent_offset();
-  const uint64_t allowed_bytes =
-      std::max(std::min(get_send_limit_offset(), get_drain_limit_offset()), sent_offset) - sent_offset;
+  const uint64_t allowed_bytes = std::max(limit_offset, sent_offset) - sent_offset;
   const std::string_view bytes =
       requests_.get_unsent_bytes().substr(0, std::min(send_credit_bytes_, allowed_bytes));
   if (!bytes.empty()) {
@@ -208,10 +219,6 @@ void ClientSession::send_requests() {
   }
   requests_.set_uncredited_bytes(parameters_.window_bytes -
                                  std::min(parameters_.window_bytes, send_credit_bytes_));
-  // Repeating the notices can take as long as the whole statement.
-  if (is_cancel_pending_ && (!is_restoring_transaction() || view_.is_repeating_notice()) &&
-      !std::exchange(is_cancel_sent_, true))
-    output_.send_cancel(request_number_);
 }
 
 void ClientSession::send_data(std::string_view bytes) {

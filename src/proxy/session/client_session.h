@@ -215,6 +215,7 @@ class ClientSession {
   /// Returns the offset of the first request that a drain holds back.
   [[nodiscard]] uint64_t get_drain_limit_offset() const;
   void send_requests();
+  void send_input(uint64_t limit_offset);
   void send_data(std::string_view bytes);
   void return_credit();
   void close_if_client_is_done();

@@ -646,14 +646,24 @@ TEST_F(RecoveryTest, CancellationIsRepeatedForTheSameRequest) {
   EXPECT_THAT(cancelled_indexes_, ElementsAre(1));
 }
 
-TEST_F(RecoveryTest, CancellationPassesToTheNextRequestUntilOneFails) {
+TEST_F(RecoveryTest, CancellationIsSentOncePerCompute) {
   send_request("Q:begin Q:sleep Q:commit");
   session_.handle_cancel_request();
   crash_compute();
   move_session();
   deliver_reply("C:BEGIN Z:T");
   deliver_reply("E:57014 Z:E");
-  EXPECT_THAT(cancelled_indexes_, ElementsAre(0, 1));
+  EXPECT_THAT(cancelled_indexes_, ElementsAre(0));
+}
+
+TEST_F(RecoveryTest, CaughtCancellationIsNotRepeatedForTheNextRequest) {
+  send_request("Q:catch Q:sleep");
+  session_.handle_cancel_request();
+  deliver_reply("C Z:I");
+  cancelled_indexes_.clear();
+  crash_compute();
+  move_session();
+  EXPECT_TRUE(cancelled_indexes_.empty());
 }
 
 TEST_F(RecoveryTest, CancellationDoesNotPassToALaterRequest) {

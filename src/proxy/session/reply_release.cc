@@ -75,7 +75,7 @@ void ClientSession::release_replies() {
   const bool was_restoring_transaction = is_restoring_transaction();
   while (has_held_replies() && can_release_first_chunk()) release_first_chunk();
   if (has_repetition_failed_) abandon_repetition();
-  if (was_restoring_transaction || drain_offset_ || is_cancel_pending_) send_requests();
+  if (was_restoring_transaction || drain_offset_) send_requests();
   if (phase_ != Phase::kClosed && !has_held_replies()) {
     is_interrupted_ |= is_closed_by_compute_;
     // A compute that refuses to open the session executes none of its requests.
@@ -209,7 +209,6 @@ void ClientSession::forward_message(std::string_view message) {
         send_fatal_error(message);
         return close();
       }
-      is_cancel_pending_ &= setup_step_ != SetupStep::kDone;
       has_reported_loss_ |= setup_step_ == SetupStep::kDone &&
                             find_error_field(body, error_field::kMessage) == kLostTransactionMessage;
       if (has_unreported_rollback_ && setup_step_ == SetupStep::kDone) return send_lost_transaction_error();
@@ -342,10 +341,11 @@ void ClientSession::finish_request(uint64_t consumed_offset) {
   if (consumed_offset > answered_offset_) {
     answered_offset_ = consumed_offset;
     interruption_counts_ = {};
-    // The cancel has spared this request or come too late, so it passes to the next one that preceded it.
+    // A sent cancel may have interrupted this request, even without an error. If not, the compute itself
+    // applies it to the next one.
     const RequestQueue::Request* next_request = requests_.find_current_request();
-    is_cancel_pending_ &= next_request != nullptr && next_request->end_offset <= cancel_offset_;
-    is_cancel_sent_ = false;
+    is_cancel_pending_ &=
+        !is_cancel_sent_ && next_request != nullptr && next_request->start_offset < cancel_offset_;
   }
   if (!view_.is_repeating()) state_.discard_saved_changes();
   if (view_.is_in_transaction() && view_.is_repeatable()) return;

@@ -95,12 +95,45 @@ def test_cancel_of_idle_pipeline_spares_later_statements(observer, client, sourc
 
 
 def test_caught_cancel_does_not_fail_the_next_statement_of_its_query(observer, client):
-    block = "DO 'BEGIN PERFORM pg_sleep(600); EXCEPTION WHEN query_canceled THEN END'"
-    client.socket.sendall(encode_query(f"{block}; INSERT INTO item VALUES (1)"))
-    statement = "SELECT count(*) FROM pg_stat_activity WHERE pid = %s AND wait_event = 'PgSleep'"
-    wait_until(lambda: get_value(observer, statement, (client.pgconn.backend_pid,)), "the block to start")
+    client.socket.sendall(encode_query(f"{CATCHING_BLOCK}; INSERT INTO item VALUES (1)"))
+    wait_for_sleep(observer, client)
     client.pgconn.get_cancel().cancel()
     assert list_sqlstates(client.execute(b"")) == []
+
+
+def wait_for_sleep(observer, client):
+    statement = "SELECT count(*) FROM pg_stat_activity WHERE pid = %s AND wait_event = 'PgSleep'"
+    wait_until(lambda: get_value(observer, statement, (client.pgconn.backend_pid,)), "pg_sleep to start")
+
+
+CATCHING_BLOCK = "DO 'BEGIN PERFORM pg_sleep(600); EXCEPTION WHEN query_canceled THEN END'"
+LONG_ERROR_BLOCK = f"DO $$ BEGIN PERFORM pg_sleep(600), '{'x' * 40_000}'; END $$"
+
+
+@pytest.mark.parametrize(
+    ("block", "separator", "expected_sqlstates"),
+    [(CATCHING_BLOCK, SYNC, [[], []]), (CATCHING_BLOCK, b"", [[]]), (LONG_ERROR_BLOCK, SYNC, [["57014"], []])],
+    ids=["caught", "caught-in-same-request", "long-error"],
+)
+def test_cancel_interrupts_one_statement_of_a_pipeline(observer, client, block, separator, expected_sqlstates):
+    insertion = encode_statement("INSERT INTO item SELECT 1 FROM pg_sleep(1)")
+    client.socket.sendall(encode_statement(block) + separator + insertion + SYNC)
+    wait_for_sleep(observer, client)
+    client.pgconn.get_cancel().cancel()
+    assert [list_sqlstates(client.execute(b"")) for _ in expected_sqlstates] == expected_sqlstates
+    assert get_value(observer, "SELECT count(*) FROM item") == 1
+
+
+def test_cancel_reaches_the_statement_behind_an_unrelated_error(shared_cluster, client):
+    # The error is a syntax error, which precedes the first point at which the request could be canceled.
+    client.query("SELECT pg_advisory_lock(2)")
+    with freeze_gateway(shared_cluster):
+        client.socket.sendall(encode_query("SELEC") + encode_query("SELECT pg_sleep(20)"))
+        # A cancel request can overtake the statements on their way to the proxy.
+        for _ in range(5):
+            time.sleep(0.1)
+            client.pgconn.get_cancel().cancel()
+    assert [list_sqlstates(client.execute(b"")) for _ in range(2)] == [["42601"], ["57014"]]
 
 
 def test_cancel_spares_a_begin_that_waits_for_a_backend(shared_cluster):
