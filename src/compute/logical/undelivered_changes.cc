@@ -9,6 +9,7 @@
 
 #include "common/lost_transaction.h"
 #include "compute/gateway/backend_io.h"
+#include "compute/log/builtin_calls.h"
 #include "compute/log/outside_effects.h"
 #include "compute/shared_memory.h"
 
@@ -17,7 +18,6 @@
 extern "C" {
 #include "access/transam.h"
 #include "access/xact.h"
-#include "catalog/objectaccess.h"
 #include "replication/logical.h"
 #include "replication/slot.h"
 #include "storage/ipc.h"
@@ -79,7 +79,6 @@ std::vector<SlotMove> pending_moves;
 bool has_failed_subtransaction = false;
 /// The running procedure has committed since the last move, and returns no row.
 bool has_procedure_committed = false;
-object_access_hook_type previous_access_hook = nullptr;
 
 std::span<ReplicationSlot> get_slots() {
   if (max_replication_slots == 0) return {};
@@ -347,18 +346,7 @@ void add_pending_slot(ReplicationSlot& slot) {
 
 /// Runs before a function uses the position of a slot, because decoding can already confirm the previous
 /// result.
-void prepare_slot_read(ObjectAccessType access, Oid class_id, Oid object_id, int sub_id, void* argument) {
-  if (previous_access_hook != nullptr) previous_access_hook(access, class_id, object_id, sub_id, argument);
-  constexpr std::array<Oid, 4> kFunctionIds = {
-      F_PG_LOGICAL_SLOT_GET_BINARY_CHANGES, F_PG_LOGICAL_SLOT_GET_CHANGES,
-      F_PG_LOGICAL_SLOT_PEEK_BINARY_CHANGES, F_PG_LOGICAL_SLOT_PEEK_CHANGES};
-  constexpr std::array<Oid, 5> kPositionFunctionIds = {
-      F_PG_COPY_LOGICAL_REPLICATION_SLOT_NAME_NAME, F_PG_COPY_LOGICAL_REPLICATION_SLOT_NAME_NAME_BOOL,
-      F_PG_COPY_LOGICAL_REPLICATION_SLOT_NAME_NAME_BOOL_NAME, F_PG_GET_REPLICATION_SLOTS,
-      F_PG_REPLICATION_SLOT_ADVANCE};
-  if (access != OAT_FUNCTION_EXECUTE) return;
-  const bool is_decoding = std::ranges::count(kFunctionIds, object_id) > 0;
-  if (!is_decoding && std::ranges::count(kPositionFunctionIds, object_id) == 0) return;
+void prepare_slot_read(bool is_decoding) {
   finish_prepared_moves();
   // A request that the client has sent without waiting for the previous result proves no delivery.
   const gateway::SessionSlot* session = gateway::claimed_session;
@@ -378,7 +366,14 @@ void init_undelivered_changes() {
   register_shared_state("baton prepared slot moves", &prepared_moves);
   // Callbacks run in reverse order of registration, so this one follows the commits on foreign servers.
   RegisterXactCallback(handle_transaction_event, nullptr);
-  previous_access_hook = std::exchange(object_access_hook, prepare_slot_read);
+  watch_builtin_calls({F_PG_LOGICAL_SLOT_GET_BINARY_CHANGES, F_PG_LOGICAL_SLOT_GET_CHANGES,
+                       F_PG_LOGICAL_SLOT_PEEK_BINARY_CHANGES, F_PG_LOGICAL_SLOT_PEEK_CHANGES},
+                      [](FunctionCallInfo) { prepare_slot_read(/*is_decoding=*/true); });
+  watch_builtin_calls(
+      {F_PG_COPY_LOGICAL_REPLICATION_SLOT_NAME_NAME, F_PG_COPY_LOGICAL_REPLICATION_SLOT_NAME_NAME_BOOL,
+       F_PG_COPY_LOGICAL_REPLICATION_SLOT_NAME_NAME_BOOL_NAME, F_PG_GET_REPLICATION_SLOTS,
+       F_PG_REPLICATION_SLOT_ADVANCE},
+      [](FunctionCallInfo) { prepare_slot_read(/*is_decoding=*/false); });
 }
 
 void consume_changes(uint64_t end_lsn, bool returns_changes) {

@@ -119,6 +119,29 @@ def test_prepared_transaction_moves_the_slot_only_if_it_commits(shared_cluster):
             assert get_value(reader, COUNT_REMAINING) == remaining_count, move
 
 
+def fetch_after_failed_read(cluster, name, reader, query):
+    reader.execute(f"BEGIN; DECLARE early CURSOR FOR {query}")
+    with cluster.connect(name, admin=True) as other_reader:
+        assert other_reader.pgconn.exec_(f"{READ}; {FAILURE}".encode()).error_field(ord("C")) == b"22012"
+    return get_value(reader, "FETCH early")
+
+
+@pytest.mark.parametrize("function", ["peek", "get"])
+def test_cursor_returns_changes_reverted_since_its_declaration(shared_cluster, function):
+    name = f"cursor_{function}"
+    with create_feed(shared_cluster, name, 3) as reader:
+        assert fetch_after_failed_read(shared_cluster, name, reader, COUNT_REMAINING.replace("peek", function)) == 3
+
+
+def test_cursor_copies_changes_reverted_since_its_declaration(shared_cluster):
+    with create_feed(shared_cluster, "copied", 3) as reader:
+        fetch_after_failed_read(
+            shared_cluster, "copied", reader, "SELECT pg_copy_logical_replication_slot('feed', 'copy')"
+        )
+        reader.execute("COMMIT")
+        assert get_value(reader, COUNT_REMAINING.replace("'feed', NULL", "'copy', NULL")) == 3
+
+
 def test_termination_of_a_running_request_reverts_its_read(shared_cluster):
     with create_feed(shared_cluster, "terminated", 3) as observer:
         with contextlib.closing(shared_cluster.connect("terminated", admin=True)) as reader:
