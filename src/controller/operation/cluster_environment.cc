@@ -21,9 +21,12 @@ class ClusterEnvironment : public OperationEnvironment {
 
   int64_t get_time_us() override { return get_unix_time_us(); }
   ClockReadings read_clocks(const proto::TenantRecord& plan) override {
-    return {.cluster_us = get_cluster_time_us(),
+    // In this order, the two readings are equal if the clocks agree.
+    const int64_t latest_us = get_latest_time_us();
+    const int64_t cluster_us = get_cluster_time_us();
+    return {.cluster_us = cluster_us,
             .earliest_us = get_earliest_time_us(),
-            .latest_us = get_latest_time_us(),
+            .latest_us = std::max(latest_us, cluster_us),
             .compute_us = cluster_->estimate_compute_time_us(plan)};
   }
   uint64_t generate_id() override { return generate_random_id(); }
