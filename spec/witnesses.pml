@@ -26,8 +26,7 @@ typedef Disk {
   bit was_continuous;
   bit needs_etcd_check;
   bit has_etcd_lost_markers;
-  byte interruption_batch;
-  byte listed_shutdown /* The bucket has listed this shutdown, and may still do so. */
+  byte interruption_batch
 }
 Disk disk, copy, initial_disk;
 hidden byte item;
@@ -45,17 +44,12 @@ byte followed_processes[2];
 /* ETCD_RESTORE copies etcd together with the disk, and restores it once. */
 byte copied_etcd_markers[2];
 bit copied_clean_shutdown[2], has_restored_etcd;
-/* The shutdown that the bucket lists; 0 without one. Only LISTED_SHUTDOWN lists any, in place of the peers' sessions. */
-byte bucket_shutdown;
 
 /* The process. */
 bit is_active, has_checked_etcd, has_published;
 byte answering_peers;
 /* The clean shutdown that etcd shows and no peer has confirmed; 0 without one. */
 byte shutdown_batch;
-/* What this process has read from the bucket, whether the disk knew that shutdown, and whether it is still listed. */
-byte read_shutdown;
-bit has_read_bucket, is_read_shutdown_known, needs_unlisting;
 
 byte batch_count, acknowledged_batches;
 bit has_copy, has_second_disk;
@@ -66,7 +60,7 @@ inline assign_disk(target, source) {
   target.claim = source.claim; target.is_stale = source.is_stale;
   target.is_continuous = source.is_continuous; target.was_continuous = source.was_continuous;
   target.interruption_batch = source.interruption_batch; target.needs_etcd_check = source.needs_etcd_check;
-  target.has_etcd_lost_markers = source.has_etcd_lost_markers; target.listed_shutdown = source.listed_shutdown
+  target.has_etcd_lost_markers = source.has_etcd_lost_markers
 }
 
 inline sync_batch() {
@@ -95,13 +89,10 @@ inline start_process() {
   disk.last_process = batch_count
 }
 
-inline stop_process() {
-  is_active = 0; has_checked_etcd = 0; has_published = 0; answering_peers = 0; shutdown_batch = 0;
-  read_shutdown = 0; has_read_bucket = 0; is_read_shutdown_known = 0; needs_unlisting = 0
-}
+inline stop_process() { is_active = 0; has_checked_etcd = 0; has_published = 0; answering_peers = 0; shutdown_batch = 0 }
 
 inline clear_state() {
-  assign_disk(disk, initial_disk); assign_disk(copy, initial_disk); bucket_shutdown = 0;
+  assign_disk(disk, initial_disk); assign_disk(copy, initial_disk);
   for (item : 0 .. 1) {
     etcd_markers[item] = 0; local_markers[item] = 0; is_clean_shutdown[item] = 0;
     peer_claims[item] = 0; peer_markers[item] = 0; peer_marker_disks[item] = 0;
@@ -113,39 +104,9 @@ inline await_confirmation() { shutdown_batch = (disk.was_continuous -> disk.inte
 
 #ifdef WITHOUT_ETCD_SESSION
 #define has_followed_etcd(peer) true
-#elif defined(LISTED_SHUTDOWN)
-#define has_followed_etcd(peer) false
 #else
 #define has_followed_etcd(peer) (followed_processes[peer] <= shutdown_batch)
 #endif
-
-inline read_bucket() {
-  has_read_bucket = 1; read_shutdown = bucket_shutdown; needs_unlisting = (bucket_shutdown != 0);
-#ifdef WITHOUT_SHUTDOWN_ON_DISK
-  is_read_shutdown_known = 1
-#else
-  is_read_shutdown_known = (bucket_shutdown == disk.listed_shutdown)
-#endif
-}
-#define is_shutdown_in_bucket (is_read_shutdown_known && read_shutdown == shutdown_batch)
-
-/* The shutdown of a listed process could confirm an older copy, so the bucket or both peers must first learn of a later one. */
-#ifdef WITHOUT_UNLISTING
-#define awaits_unlisting false
-#else
-#define awaits_unlisting \
-  (disk.listed_shutdown != 0 && disk.proving_process <= disk.listed_shutdown || needs_unlisting && disk.proving_process <= read_shutdown)
-#endif
-#ifdef LISTED_SHUTDOWN
-#define has_lists (has_published && has_read_bucket)
-/* A later copy of etcd shows no shutdown. */
-#define may_copy_running_disk (!has_published)
-#else
-#define has_lists has_published
-#define may_copy_running_disk true
-#endif
-
-#define may_list_shutdown (has_read_bucket && has_published && batch_count < MAX_BATCH)
 
 inline take_copy() {
   assign_disk(copy, disk);
@@ -184,9 +145,7 @@ inline poll_peer(peer) {
   disk.was_continuous = disk.was_continuous && !(disk.has_etcd_lost_markers && lacks(peer_markers[peer]));
   shutdown_batch = (disk.has_etcd_lost_markers && lacks(peer_markers[peer]) -> 0 : shutdown_batch);
 #endif
-#ifndef LISTED_SHUTDOWN
   followed_processes[peer] = (followed_processes[peer] == NO_PROCESS -> disk.last_process : followed_processes[peer]);
-#endif
   peer_markers[peer] = disk.last_process; peer_marker_disks[peer] = disk.id;
   if
   :: peer_claims[peer] > disk.claim -> disk.is_stale = 1; disk.claim = peer_claims[peer]
@@ -215,8 +174,7 @@ inline recover_log() {
 #define has_published has_checked_etcd
 #endif
 #define has_witnesses \
-  (answering_peers != 0 && has_published && !disk.has_etcd_lost_markers && !awaits_unlisting || \
-   answering_peers == BOTH_PEERS && !disk.needs_etcd_check)
+  (answering_peers != 0 && has_published && !disk.has_etcd_lost_markers || answering_peers == BOTH_PEERS && !disk.needs_etcd_check)
 #define can_recover (answering_peers == BOTH_PEERS || answering_peers != 0 && has_published)
 
 /* Each iteration is one fault and one process, which can crash at any step. */
@@ -236,18 +194,12 @@ active proctype run_keeper() {
         etcd_markers[item] = copied_etcd_markers[item]; is_clean_shutdown[item] = copied_clean_shutdown[item];
         followed_processes[item] = NO_PROCESS
       }
-#ifdef LISTED_SHUTDOWN
-      assign_disk(disk, copy); assign_disk(copy, initial_disk);
-      copied_etcd_markers[0] = 0; copied_clean_shutdown[0] = 0;
-#endif
       has_restored_etcd = 1
     :: true
     fi;
 #endif
     if
-#ifndef LISTED_SHUTDOWN
     :: has_copy -> assign_disk(disk, copy)
-#endif
     :: HAS_SPARES && !has_second_disk ->
       has_second_disk = 1; disk.id = 1; disk.batches = 1; disk.last_batch = 0; disk.last_process = 0; disk.claim = 0; disk.is_stale = 1
     :: true
@@ -267,29 +219,19 @@ active proctype run_keeper() {
 #endif
     start_process() }
     do
-    :: d_step { !has_copy && may_copy_running_disk -> take_copy() }
+    :: d_step { !has_copy -> take_copy() }
     :: d_step { !has_checked_etcd -> check_etcd() }
     :: d_step { has_checked_etcd && etcd_markers[disk.id] != disk.last_batch -> publish_marker(0) }
     :: d_step { !is_active && (answering_peers & 1) == 0 -> poll_peer(0) }
     :: d_step { !is_active && (answering_peers & 2) == 0 -> poll_peer(1) }
-    :: d_step { shutdown_batch != 0 && (has_followed_etcd(0) || has_followed_etcd(1) || is_shutdown_in_bucket) ->
-      disk.is_continuous = 1; shutdown_batch = 0 }
-#ifdef LISTED_SHUTDOWN
-    :: d_step { !has_read_bucket -> read_bucket() }
-    :: d_step { has_read_bucket && (needs_unlisting || disk.listed_shutdown != 0) -> bucket_shutdown = 0; needs_unlisting = 0; disk.listed_shutdown = 0 }
-    /* A stopping process lists its shutdown, and the reply may be lost. Its machine need not reboot. */
-    :: d_step { may_list_shutdown ->
-      bucket_shutdown = disk.last_batch; disk.listed_shutdown = disk.last_batch; publish_marker(1) }; break
-    :: d_step { may_list_shutdown -> bucket_shutdown = disk.last_batch; publish_marker(1) }; break
-#endif
+    :: d_step { shutdown_batch != 0 && (has_followed_etcd(0) || has_followed_etcd(1)) -> disk.is_continuous = 1; shutdown_batch = 0 }
     /* A claim follows answers that would suffice, and needs new ones. */
     :: d_step { !is_active && !may_activate && can_recover -> disk.claim = disk.last_process; answering_peers = 0 }
     :: d_step { may_activate && disk.is_continuous && !disk.is_stale && has_witnesses ->
-      disk.proving_process = (awaits_unlisting -> disk.last_process : disk.proving_process);
       is_active = 1; disk.has_etcd_lost_markers = 0; assert((acknowledged_batches & ~disk.batches) == 0) }
     :: d_step { may_activate && answering_peers == BOTH_PEERS -> recover_log() }
     /* A recovery from one peer, with a certificate. */
-    :: d_step { may_activate && answering_peers != 0 && has_lists && !awaits_unlisting ->
+    :: d_step { may_activate && answering_peers != 0 && has_published ->
 #ifndef WITHOUT_REMOVAL_OF_OTHER_DISKS
       etcd_markers[1 - disk.id] = 0;
 #endif

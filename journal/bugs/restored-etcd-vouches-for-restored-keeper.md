@@ -20,8 +20,8 @@ power loss. The pending confirmation is not stored, so a second shutdown cannot 
   restoration resets the latter.
 - Deleting the clean-shutdown proof. A planned reboot during which another keeper dies would then stop writes.
 
-**Cost.** If a keeper's machine reboots, etcd restarts too and the third keeper is missing, the tenant waited for that keeper or for
-`baton node confirm-disk`, until [the bucket confirmed shutdowns too](clean-reboot-with-etcd-awaits-third-keeper.md). The tester's script began with that very case, so its set-up now restarts the keeper without a reboot.
+**Cost.** If a keeper's machine reboots, etcd restarts too and the third keeper is missing, the tenant waits for that keeper or for
+`baton node confirm-disk`. The tester's script began with that very case, so its set-up now restarts the keeper without a reboot.
 Each keeper has one more watch on etcd. The confirmation takes up to 50 ms in the simulated cluster; not measured on real nodes.
 A peer of 0.2.0 confirms nothing.
 

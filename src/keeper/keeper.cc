@@ -126,12 +126,11 @@ void Keeper::tick() {
 }
 
 void Keeper::stop(std::function<void()> finish) {
-  bucket_witness_.list_shutdown([this, finish = std::move(finish)] {
-    space_manager_.save_progress();
-    store_.duplicate_metadata();
-    Journal& journal = store_.get_journal();
-    journal.run_when_durable(
-        [this, &journal, finish] { journal.stop([this, finish] { verifier_.publish_shutdown(finish); }); });
+  space_manager_.save_progress();
+  store_.duplicate_metadata();
+  Journal& journal = store_.get_journal();
+  journal.run_when_durable([this, &journal, finish = std::move(finish)] {
+    journal.stop([this, finish] { verifier_.publish_shutdown(finish); });
   });
 }
 

@@ -41,7 +41,7 @@ class Keeper {
   Status start();
   /// Call it every kTickInterval.
   void tick();
-  /// Stops acknowledging, records a clean shutdown in the witnesses, and runs `finish`.
+  /// Stops acknowledging, records a clean shutdown in the witness, and runs `finish`.
   void stop(std::function<void()> finish);
 
   /// A tenant's record in the catalog, at start-up and after each change.

@@ -21,7 +21,7 @@ constexpr Duration kCatalogPollInterval = 500ms;
 /// How long a request for a new log waits for a keeper that has just started.
 constexpr Duration kCreationWait = 3s;
 /// `baton down` stops etcd too, and the next start does not depend on the clean-shutdown marker.
-constexpr Duration kShutdownTimeout = 2s;
+constexpr Duration kShutdownTimeout = 1s;
 
 void set_counter(const std::string& name, const std::string& help, uint64_t value) {
   prometheus::Counter& counter = metrics::get_counter("baton_keeper_" + name + "_total", help);

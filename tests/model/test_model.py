@@ -37,15 +37,7 @@ def test_removing_a_rule_gives_a_counterexample(rule, definitions, tmp_path):
     assert "assertion violated" in check_model(f"{definitions} WITHOUT_{rule}", tmp_path)
 
 
-@pytest.mark.parametrize(
-    "definitions",
-    [
-        "MAX_BATCH=4",
-        "MAX_BATCH=5 HAS_SPARES=0",
-        "ETCD_RESTORE HAS_SPARES=0",
-        "LISTED_SHUTDOWN ETCD_RESTORE HAS_SPARES=0",
-    ],
-)
+@pytest.mark.parametrize("definitions", ["MAX_BATCH=4", "MAX_BATCH=5 HAS_SPARES=0", "ETCD_RESTORE HAS_SPARES=0"])
 def test_witnesses_confirm_no_disk_that_has_lost_data(definitions, tmp_path):
     assert is_exhaustive_without_errors(check_model(definitions, tmp_path, "witnesses.pml"))
 
@@ -59,8 +51,6 @@ def test_witnesses_confirm_no_disk_that_has_lost_data(definitions, tmp_path):
         "FIRST_MARKER",
         "CLEAN_SHUTDOWN_PROOF",
         "ETCD_SESSION ETCD_RESTORE HAS_SPARES=0",
-        "UNLISTING LISTED_SHUTDOWN ETCD_RESTORE HAS_SPARES=0",
-        "SHUTDOWN_ON_DISK LISTED_SHUTDOWN ETCD_RESTORE HAS_SPARES=0",
         "INTERRUPTION",
         "DURABLE_INTERRUPTION",
         "CLAIM_OF_STALE_LOG",

@@ -3,13 +3,11 @@
 #include <spdlog/spdlog.h>
 
 #include "common/file.h"
-#include "consensus/quorum.h"
 
 namespace baton::keeper {
 namespace {
 
 constexpr Duration kRetryDelay = 250ms;
-constexpr Duration kListingTimeout = 1s;
 
 struct StoredRecord {
   proto::WitnessRecord record;
@@ -49,41 +47,10 @@ StatusOr<proto::WitnessRecord> read_bucket_record(object_store::ObjectStore& buc
 }
 
 void BucketWitness::run_next_step() {
-  if (confirmed_shutdown_incarnation_ == verifier_.get_unconfirmed_shutdown()) verifier_.confirm_shutdown();
-  // The listing confirms only a marker in etcd.
-  if (finish_listing_ && (has_reported_failure_ || !verifier_.has_published_marker() ||
-                          environment_.get_time() >= listing_deadline_)) {
-    spdlog::warn("cannot record a clean shutdown in the bucket");
-    std::exchange(finish_listing_, nullptr)();
-  }
   if (is_request_running_ || environment_.get_time() < retry_time_) return;
   if (!has_read_record_) return read_record();
-  const bool is_shutdown_outdated =
-      listing_deadline_ ? finish_listing_ != nullptr : get_listed_shutdown() != 0;
-  if (!is_shutdown_outdated && !exclusions_.needs_write(Witness::kBucket)) return;
-  std::optional<proto::DiskMarker> marker = verifier_.get_marker();
-  if (!marker) return;
-  marker->set_is_clean_shutdown(listing_deadline_.has_value());
-  write_record(*marker);
-}
-
-bool BucketWitness::awaits_unlisting(const Log& log) const {
-  const uint64_t incarnation = get_listed_shutdown();
-  const proto::LogMetadata& metadata = log.acceptor.get_metadata();
-  // A copy from that shutdown would have to join this log again.
-  const bool is_joining =
-      metadata.is_stale() && !consensus::is_voter(metadata.configuration(), options_.keeper_id);
-  return incarnation != 0 && metadata.proven_incarnation() <= incarnation && !is_joining;
-}
-
-void BucketWitness::list_shutdown(std::function<void()> finish) {
-  listing_deadline_ = environment_.get_time() + kListingTimeout;
-  finish_listing_ = std::move(finish);
-  run_next_step();
-}
-
-uint64_t BucketWitness::get_listed_shutdown() const {
-  return std::max(read_shutdown_incarnation_, store_.get_state().listed_shutdown_incarnation());
+  if (!exclusions_.needs_write(Witness::kBucket)) return;
+  if (const std::optional<proto::DiskMarker> marker = verifier_.get_marker()) write_record(*marker);
 }
 
 void BucketWitness::read_record() {
@@ -100,11 +67,7 @@ void BucketWitness::read_record() {
           google::protobuf::Map<std::string, uint64_t> incarnations;
           incarnations[options_.keeper_id] = marker.incarnation();
           store_.merge_incarnations(incarnations);
-          if (marker.is_clean_shutdown()) read_shutdown_incarnation_ = marker.incarnation();
         }
-        // Without the disk's record, the next incarnation did not have to await the unlisting.
-        if (read_shutdown_incarnation_ == store_.get_state().listed_shutdown_incarnation())
-          confirmed_shutdown_incarnation_ = read_shutdown_incarnation_;
         exclusions_.restore_exclusions(Witness::kBucket, record->exclusions());
         handle_evidence_();
         run_next_step();
@@ -125,17 +88,8 @@ void BucketWitness::write_record(const proto::DiskMarker& marker) {
         if (absl::IsAlreadyExists(status)) store_.exit_as_superseded(status);
         if (!finish_request(status)) return;
         exclusions_.handle_write(Witness::kBucket, record.exclusions());
-        handle_written_marker(record.markers(0));
         run_next_step();
       });
-}
-
-void BucketWitness::handle_written_marker(const proto::DiskMarker& marker) {
-  if (marker.is_clean_shutdown() ? !finish_listing_ : get_listed_shutdown() == 0) return;
-  read_shutdown_incarnation_ = 0;
-  store_.get_state().set_listed_shutdown_incarnation(marker.is_clean_shutdown() ? marker.incarnation() : 0);
-  store_.save_state();
-  marker.is_clean_shutdown() ? std::exchange(finish_listing_, nullptr)() : handle_evidence_();
 }
 
 bool BucketWitness::finish_request(const Status& status) {

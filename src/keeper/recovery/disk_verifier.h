@@ -44,7 +44,7 @@ class DiskVerifier {
   /// Queues an operator's statement that the disk is continuous. Fails until etcd's marker has been checked.
   Status confirm_disk();
   /// Returns the incarnation whose clean shutdown etcd shows, or 0. That proves the disk continuous only once
-  /// a peer or the bucket confirms that etcd was not restored together with it.
+  /// a peer confirms that etcd was not restored together with it.
   [[nodiscard]] uint64_t get_unconfirmed_shutdown() const { return shutdown_incarnation_; }
   void confirm_shutdown();
   /// Returns whether etcd has no marker of another disk of this keeper. Otherwise starts to remove them.

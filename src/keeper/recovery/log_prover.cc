@@ -56,11 +56,6 @@ LogProver::Outcome LogProver::evaluate_answers(Log& log, const consensus::PeerSt
     proof.awaited_nodes.insert(kAwaitedEtcd);
   }
   if (!is_witnessed && verdict.get_kind() != Verdict::kCurrent) return Outcome::kWaiting;
-  const bool awaits_unlisting = bucket_witness_.awaits_unlisting(log);
-  if (awaits_unlisting && !answers.have_all_voters_answered()) {
-    proof.awaited_nodes.insert(kAwaitedObjectStorage);
-    return Outcome::kWaiting;
-  }
 
   const bool needs_claim = metadata.is_stale() || !verifier_.has_published_marker();
   if (needs_claim && get_claim(metadata, options_.keeper_id) != get_incarnation()) {
@@ -70,7 +65,7 @@ LogProver::Outcome LogProver::evaluate_answers(Log& log, const consensus::PeerSt
   }
   if (verdict.get_kind() == Verdict::kCurrent) log.confirmed_incarnation = get_incarnation();
   if (is_witnessed) {
-    if (has_etcd_lost_markers || awaits_unlisting) log.acceptor.mark_proven(get_incarnation());
+    if (has_etcd_lost_markers) log.acceptor.mark_proven(get_incarnation());
     store_.save_metadata(log);
     log.verification = Verification::kWitness;
     return Outcome::kWitnessed;

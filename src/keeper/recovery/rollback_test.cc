@@ -110,41 +110,6 @@ TEST_F(RecoveryTest, CleanShutdownReplacesSecondPeerIfFirstHasFollowedEtcd) {
   expect_no_lost_commit_without(1);
 }
 
-TEST_F(RecoveryTest, ListedShutdownsReplaceThirdKeeperAfterRebootOfAllMachines) {
-  ASSERT_TRUE(commit_frames(writer, 5));
-  for (const size_t index : {2, 0, 1}) hosts[index].stop_cleanly();
-  for (const size_t index : {0, 1, 2}) hosts[index].cut_power();
-  ++cluster.etcd_start_count;
-  for (const size_t index : {0, 2}) hosts[index].start();
-  expect_no_lost_commit_without(1);
-}
-
-TEST_F(RecoveryTest, ListedShutdownNeedsBucketOrAllVotersOnce) {
-  ASSERT_TRUE(commit_frames(writer, 5));
-  hosts[0].stop_cleanly();
-  cluster.object_store->has_outage = true;
-  hosts[2].kill();
-  hosts[0].start();
-  EXPECT_FALSE(wait_until_active(0));
-  EXPECT_EQ(list_awaited_nodes(0), (AwaitedNodes{"keeper-2", kAwaitedObjectStorage}));
-  hosts[2].start();
-  ASSERT_TRUE(wait_until_active(0));
-  cluster.run_for(1s);
-  hosts[2].kill();
-  hosts[0].stop_cleanly();
-  hosts[0].start();
-  expect_no_lost_commit_without(2);
-}
-
-TEST_F(RecoveryTest, ListedShutdownDoesNotKeepSpareFromReplacingDeadKeeper) {
-  hosts[3].stop_cleanly();
-  cluster.object_store->has_outage = true;
-  hosts[2].kill();
-  hosts[3].start();
-  set_configuration(make_configuration(2, {0, 1, 2}, {}, {3}), {0, 1, 3});
-  EXPECT_TRUE(wait_until_active(3));
-}
-
 TEST_F(RecoveryTest, ShutdownDuringBucketOutageDelaysNoStart) {
   ASSERT_TRUE(commit_frames(writer, 5));
   cluster.object_store->has_outage = true;
@@ -181,17 +146,6 @@ TEST_F(RestoredMachineTest, RestartedPeerDoesNotConfirmCleanShutdown) {
   cluster.run_for(5s);
   // Keeper 2 has followed etcd through this second shutdown.
   hosts[0].stop_cleanly();
-  expect_recovery_only_with_both_peers();
-}
-
-TEST_F(RestoredMachineTest, ListingThatTheDiskHasNotRecordedConfirmsNoShutdown) {
-  cluster.run_for(2s);
-  cluster.object_store->has_outage = true;
-  restore_keeper_and_etcd([&] { hosts[2].kill(); });
-  cluster.object_store->has_outage = false;
-  // The write that had timed out takes effect.
-  ASSERT_OK(cluster.object_store->put("witness/keeper-0", encode_stored_message(hosts[0].witness_record)));
-  hosts[2].start();
   expect_recovery_only_with_both_peers();
 }
 

@@ -45,7 +45,7 @@ void SimulatedHost::cut_power() {
 void SimulatedHost::stop_cleanly() {
   auto is_stopped = std::make_shared<bool>(false);
   keeper_->stop([is_stopped] { *is_stopped = true; });
-  std::ignore = cluster_.run_until([&] { return *is_stopped; }, 2s);
+  std::ignore = cluster_.run_until([&] { return *is_stopped; }, 1s);
   kill();
 }
 

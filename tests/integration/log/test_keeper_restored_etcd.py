@@ -5,6 +5,7 @@ import shutil
 
 import psutil
 import psycopg
+import pytest
 
 from support.items import list_items, run_sql
 from support.keeper_certificates import wait_for_certificate, wait_until_keeper_awaits
@@ -47,16 +48,6 @@ def has_followed_etcd(cluster, keeper_id, peer_id):
     return "has_followed_etcd: true" in call_node(cluster, keeper_id, "PollPeerRequest", request, "PollPeerReply")
 
 
-def try_recorded_shutdown(cluster, keeper_id):
-    """Stops the keeper, and starts it again if etcd or the bucket has missed the timeout of its shutdown."""
-    log_length = len(cluster.read_log(keeper_id))
-    cluster.stop_node(keeper_id)
-    if "cannot record a clean shutdown" not in cluster.read_log(keeper_id)[log_length:]:
-        return True
-    cluster.start_node(keeper_id)
-    cluster.wait_until_up(keeper_id)
-
-
 def test_older_copy_of_etcd_does_not_reopen_a_released_exclusion(new_cluster, tmp_path):
     cluster = new_cluster
     # Item 2 stays out of layer files and object storage, however long the set-up takes.
@@ -93,8 +84,9 @@ def test_older_copy_of_etcd_does_not_reopen_a_released_exclusion(new_cluster, tm
     assert wait_until(lambda: try_list_items(url), "a read after the start of keeper-1") == [1, 2]
 
 
-def test_clean_shutdown_in_an_older_copy_of_etcd_proves_no_disk(new_cluster, tmp_path):
-    cluster, machine_ids = new_cluster, ["keeper-1", "etcd-1"]
+@pytest.mark.parametrize("store_ids", [["etcd-1"], ["etcd-1", "blob-1"]], ids=["etcd", "etcd_and_bucket"])
+def test_clean_shutdown_in_an_older_copy_of_etcd_proves_no_disk(new_cluster, tmp_path, store_ids):
+    cluster, machine_ids = new_cluster, ["keeper-1", *store_ids]
     cluster.start(node_options={"pageserver.seal_interval": "1h", "keeper.upload_age": "1h"})
     url, timeline = cluster.get_url(), cluster.get_tenant()["timeline"]
     run_sql(url, "CREATE TABLE item (id int PRIMARY KEY); INSERT INTO item VALUES (1)")
@@ -107,7 +99,7 @@ def test_clean_shutdown_in_an_older_copy_of_etcd_proves_no_disk(new_cluster, tmp
     start_nodes(cluster, machine_ids)
     wait_until(lambda: try_insert_item(url, 2), "a commit on keeper-1 and keeper-2")
 
-    restarted_ids = ["etcd-1", "pageserver-1", "pageserver-2", "agent-1", "agent-2"]
+    restarted_ids = [*store_ids, "pageserver-1", "pageserver-2", "agent-1", "agent-2"]
     cut_power([cluster.get_node("keeper-1")], list_pids(cluster, ["keeper-2", *restarted_ids]))
     restore_disks(cluster, machine_ids, tmp_path)
     start_nodes(cluster, ["keeper-3", *restarted_ids, "keeper-1"])
@@ -131,20 +123,3 @@ def test_keeper_that_stopped_before_a_reboot_serves_beside_a_dead_one(cluster):
 
     wait_until(lambda: try_insert_item(url, 3), "a commit without keeper-2")
     assert list_items(url) == [1, 2, 3]
-
-
-def test_keepers_that_stopped_before_a_reboot_with_etcd_serve_beside_a_dead_one(cluster):
-    url, keeper_ids = cluster.get_url(), ["keeper-1", "keeper-2"]
-    run_sql(url, "CREATE TABLE item (id int PRIMARY KEY); INSERT INTO item VALUES (1)")
-    wait_for_keepers(cluster, cluster.get_tenant()["timeline"])
-    marker_paths = list_marker_paths([cluster.get_node(keeper_id) for keeper_id in keeper_ids])
-    for keeper_id in keeper_ids:
-        wait_until(lambda: try_recorded_shutdown(cluster, keeper_id), f"a clean shutdown of {keeper_id}")
-    cluster.stop_node("etcd-1")
-    cluster.kill_node("keeper-3")
-    for marker_path in marker_paths:
-        marker_path.unlink()
-    start_nodes(cluster, ["etcd-1", *keeper_ids])
-
-    wait_until(lambda: try_insert_item(url, 2), "a commit without keeper-3")
-    assert list_items(url) == [1, 2]
