@@ -14,8 +14,9 @@ namespace baton::wal {
 /// Names the client request that wrote a WAL record, so that a proxy can learn the request's outcome after
 /// its compute is lost. docs/formats/request-record.md specifies the encoding.
 struct RequestRecord {
-  /// The limit on `reply`, and on `state_changes`.
+  /// The limit on `reply`, and on the `state_changes` that 0.2.0 can read.
   static constexpr size_t kMaxFieldBytes = 4096;
+  static constexpr size_t kMaxStateChangeBytes = size_t{16} << 20;
 
   uint64_t session_key = 0;
   uint64_t request_number = 0;
@@ -31,7 +32,7 @@ struct RequestRecord {
 using StateChanges = std::vector<std::pair<std::string, std::optional<std::string>>>;
 
 void append_request_record(const RequestRecord& record, std::string& output);
-/// Returns false and appends nothing if `output` would exceed RequestRecord::kMaxFieldBytes.
+/// Returns false and appends nothing if `output` would exceed RequestRecord::kMaxStateChangeBytes.
 bool append_state_change(std::string_view key, std::optional<std::string_view> value, std::string& output);
 
 /// Returns the session key of the request record that ends the main data of `record`, if there is one.

@@ -9,6 +9,7 @@
 
 #include "common/bytes.h"
 #include "common/lost_transaction.h"
+#include "common/units.h"
 #include "compute/log/reply_dependency.h"
 #include "compute/session/session_state.h"
 #include "compute/shared_memory.h"
@@ -35,6 +36,8 @@ extern "C" {
 
 namespace baton::compute {
 namespace {
+
+constexpr size_t kMaxIdleBufferBytes = 64 * kKiB;
 
 /// Absent unless this is a pooled backend.
 std::optional<RequestContext> request;
@@ -142,8 +145,9 @@ void build_commit_trailer() {
   // An exiting backend has aborted the request's transaction, and commits only its own cleanup.
   if (!request || proc_exit_inprogress) return;
   wal::RequestRecord record = make_record();
-  record.state_changes = encode_state_changes();
   record.reply = predict_reply();
+  // A proxy uses the changes only with the reply, and each commit of a procedure would repeat them.
+  if (record.reply) record.state_changes = encode_state_changes();
   if (record.reply && !describe_continuation(record)) record.reply.reset();
   wal::append_request_record(record, commit_trailer);
 }
@@ -198,6 +202,9 @@ void begin_request(const RequestContext& context) {
   no_repeat_lsn = Lsn();
   is_outside_effect_announced = has_committed_read_only_subtransaction = false;
   retained_changes.clear();
+  for (std::string* buffer : {&retained_changes, &state_changes, &commit_trailer}) {
+    if (buffer->capacity() > kMaxIdleBufferBytes) std::string().swap(*buffer);
+  }
   has_all_retained_changes = true;
   reset_reply_dependency();
 }

@@ -56,6 +56,18 @@ TEST_F(OutcomeScannerTest, ReturnsTheReplyAndStateChangesOfAQueriedSession) {
   EXPECT_THAT(scan().value().requests, ElementsAre(testing::Pair(RequestId{kSessionKey, 4}, expected)));
 }
 
+TEST_F(OutcomeScannerTest, ReturnsStateChangesOfEverySize) {
+  for (const uint64_t size_bytes : {4089, 4090, 4096, 4097, 65'534, 65'535, 70'000}) {
+    const std::string value(size_bytes, 'x');
+    std::string changes;
+    ASSERT_TRUE(wal::append_state_change("set", value, changes));
+    add_commit(
+        {.session_key = kSessionKey, .request_number = size_bytes, .reply = "", .state_changes = changes});
+    EXPECT_EQ(scan().value().requests.at({kSessionKey, size_bytes}).state_changes,
+              (wal::StateChanges{{"set", value}}));
+  }
+}
+
 TEST_F(OutcomeScannerTest, ReportsAnOutsideEffectWithoutACommit) {
   std::string main_data;
   wal::append_request_record({.session_key = kSessionKey, .request_number = 4}, main_data);

@@ -89,3 +89,13 @@ def test_function_keeps_the_literal_that_a_request_with_a_lost_reply_has_convert
     with lose_replies(cluster, "literal", start, request, 1) as client:
         assert client.query(b"") == [("2",)]
         assert client.query("SET DateStyle = DMY; SELECT get_day()") == [("2",)]
+
+
+@pytest.mark.parametrize("size_bytes", [5_000, 300_000])
+def test_session_keeps_a_large_statement_that_a_request_with_a_lost_reply_has_prepared(cluster, size_bytes):
+    # The request itself must be short, because the link drops the TCP acknowledgements too.
+    block = f"DO $$ BEGIN EXECUTE format('PREPARE large AS SELECT length(%L)', repeat('x', {size_bytes})); END $$"
+    request = encode_statement(block) + INSERTION
+    with lose_replies(cluster, f"large_{size_bytes}", "SELECT", request, 1) as client:
+        assert client.query(b"") == [("1",)]
+        assert client.query("EXECUTE large") == [(str(size_bytes),)]
