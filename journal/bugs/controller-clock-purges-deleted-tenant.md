@@ -16,3 +16,6 @@ all three say so. The CLI sends a duration.
 **Cost.** A clock that is ahead at a deletion, or behind at the expiry, keeps history for that much longer. A purge reads the deletions once more.
 
 **Test.** `test_controllers_clock_neither_ends_nor_reorders_history` in `tests/integration/tenants/test_clock_offsets.py`. It failed without the fix.
+
+**Regression.** The fix first dated a tenant's creation by its preferred agent's clock. If that was a day ahead, `--at TIME` was refused for a day after its correction, which an
+independent tester (a model) found. The creation now has the cluster's time: `test_agents_clock_at_the_creation_hides_no_restore_point` in the same file.

@@ -120,7 +120,6 @@ Task<Status> plan_record(Cluster* cluster, proto::CreateTenantRequest request, s
         "lower that controller setting to accept that one lost disk can lose commits",
         tenant.name(), tenant.keepers().members_size(), cluster->min_keeper_count);
   }
-  tenant.set_created_at_us(cluster->estimate_compute_time_us(tenant));
   tenant.set_default_buffers_bytes(choose_buffers_bytes(*cluster, tenant));
   CO_RETURN_IF_ERROR(apply_options(request.options(), inventory, tenant));
   co_return OkStatus();

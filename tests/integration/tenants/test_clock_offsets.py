@@ -5,9 +5,10 @@ import json
 import pytest
 
 from support.clocks import restart_with_clock_offset
-from support.items import create_item_tenant, insert_item, list_items
+from support.items import create_item_tenant, insert_item, list_items, run_sql
 from support.waiting import wait_until
 
+AGENT_IDS = ("agent-1", "agent-2")
 MONTH_SECONDS = 30 * 24 * 3600
 
 
@@ -49,3 +50,18 @@ def test_controllers_clock_neither_ends_nor_reorders_history(cluster, first_offs
     cluster.run("tenant", "delete", "reused")
     cluster.run("tenant", "undelete", "--id", deleted["id"])
     assert list_items(cluster.get_url("reused")) == [1]
+
+
+def test_agents_clock_at_the_creation_hides_no_restore_point(cluster):
+    for agent_id in AGENT_IDS:
+        restart_with_clock_offset(cluster, agent_id, MONTH_SECONDS)
+    cluster.create_tenant("shop", "--no-start")
+    for agent_id in AGENT_IDS:
+        restart_with_clock_offset(cluster, agent_id, 0)
+    url = cluster.get_url("shop")
+    run_sql(url, "CREATE TABLE item (id int)")
+    restore_time = insert_item(url, 1)
+    insert_item(url, 2)
+
+    cluster.run("tenant", "branch", "shop", "trial", "--at", restore_time)
+    assert list_items(cluster.get_url("trial")) == [1]
