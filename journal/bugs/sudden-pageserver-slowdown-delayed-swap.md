@@ -20,6 +20,9 @@ The case now takes about 4 s.
 No window covers every rate: page servers that drop below about 0.7 MiB/s at once can still exceed 10 s, and so can 1 MiB/s beside small
 transactions that write over 30 MB/s. Only a start that replays the remaining WAL itself would remove that limit.
 
+An independent tester (a model) of this fix showed that the window also stalled bulk writers after 6 MiB while no page server was live. It is 24 MiB
+then, as before.
+
 ## Cost
 
 A load is limited to 6 MiB per feedback delay. With a load average of 90 on 32 cores, in three alternating runs, 400 MB of wide rows took 4.1 to 4.9 s
@@ -29,4 +32,4 @@ a shorter stall of both page servers: about 0.15 s at 40 MB/s, and 1 s at 8 MB/s
 ## Test
 
 `test_sudden_stall_of_page_servers_leaves_a_bounded_backlog` in `tests/integration/swaps/test_pageserver_lag.py`, whose limit is now 8 MiB. It failed
-without the fix. `RecentBytesFallDuringAStall` covers the window of small writers.
+without the fix. `RecentBytesFallDuringAStall` covers the window of small writers, and `test_bulk_writer_continues_without_a_live_page_server` the outage.

@@ -42,6 +42,8 @@ constexpr Duration kReportDelay = 1s;
 constexpr uint64_t kBulkIngestWindowBytes = 6 * kMiB;
 constexpr uint64_t kMinSmallIngestWindowBytes = 8 * kMiB;
 constexpr uint64_t kMaxSmallIngestWindowBytes = 40 * kMiB;
+/// Of bulk writers while no page server is live. One that restarts ingests at its full rate.
+constexpr uint64_t kOutageIngestWindowBytes = 24 * kMiB;
 /// Per wait beyond the window, so that lost feedback cannot stall a writer for good.
 constexpr Duration kIngestWindowTimeout = 1s;
 constexpr Duration kIngestWindowPollInterval = 2ms;
@@ -229,7 +231,9 @@ void update_backpressure(Lsn commit_lsn, const proto::LogPressure& pressure, Tim
                                         .replay_bytes = commit_lsn - std::min(replay_lsn, commit_lsn),
                                         .replay_bytes_per_second = slowest_estimator.get_bytes_per_second()};
   const WriteRateLimits limits = compute_write_rate_limits(write_pressure);
-  state->bulk.window_end_lsn = ingested_lsn.value + kBulkIngestWindowBytes;
+  state->bulk.window_end_lsn =
+      ingested_lsn.value +
+      (write_pressure.has_live_page_server ? kBulkIngestWindowBytes : kOutageIngestWindowBytes);
   const uint64_t small_window_bytes =
       std::clamp(estimator.get_recent_bytes(), kMinSmallIngestWindowBytes, kMaxSmallIngestWindowBytes);
   state->small.window_end_lsn =

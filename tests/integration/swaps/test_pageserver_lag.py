@@ -9,6 +9,7 @@ from concurrent.futures import ThreadPoolExecutor
 import psycopg
 import pytest
 
+from support.computes import pin_backend
 from support.monitoring import get_http_addresses, list_metric_values
 from support.page_store import get_timeline, list_objects
 from support.processes import kill_trees
@@ -114,6 +115,21 @@ def test_sudden_stall_of_page_servers_leaves_a_bounded_backlog(cluster):
                 start_mib = get_position_mib(observer)
                 time.sleep(2)  # The duration of the fault.
                 assert get_position_mib(observer) - start_mib < MAX_BACKLOG_MIB
+
+
+def test_bulk_writer_continues_without_a_live_page_server(cluster):
+    statement = "SELECT pg_logical_emit_message(true, 'p', repeat('x', 8192)) FROM generate_series(1, 128)"
+    with cluster.connect(admin=True) as connection:
+        pin_backend(cluster, connection)
+        # This also loads the catalog pages that the statements need.
+        connection.execute("SET statement_timeout = '60s'")
+        connection.execute(statement, prepare=False)
+        start_mib = get_position_mib(connection)
+        for node in cluster.list_nodes("pageserver"):
+            cluster.kill_node(node["id"])
+        for _ in range(MAX_BACKLOG_MIB + 1):
+            connection.execute(statement, prepare=False)
+        assert get_position_mib(connection) > start_mib + MAX_BACKLOG_MIB
 
 
 def test_uploads_of_every_shard_stay_below_the_replay_limit_that_throttles_writers(new_cluster):
