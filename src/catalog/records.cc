@@ -1,5 +1,6 @@
 #include "catalog/records.h"
 
+#include "catalog/continuous_job_record.h"
 #include "catalog/lineage.h"
 #include "common/ids.h"
 
@@ -15,6 +16,8 @@ Status register_node(EtcdClient& etcd, const proto::NodeRecord& record) {
       return make_error(StatusCode::kAlreadyExists, "node id {} is registered with role {}",
                         record.node().id(), current->role());
     }
+    if (current && ignores_continuous_job_record(*current) && !ignores_continuous_job_record(record))
+      RETURN_IF_ERROR(etcd.remove(kContinuousJobRecordKey));
     const bool is_draining = current && current->is_draining();
     current = record;
     current->set_is_draining(is_draining);

@@ -1,4 +1,4 @@
-"""Changes a tenant's record in etcd, into a state that no command produces."""
+"""Changes a record in etcd, into a state that no command produces."""
 
 import base64
 
@@ -9,7 +9,11 @@ from support.waiting import wait_until
 
 def rewrite_tenant_record(cluster, name, rewrite_message):
     """`rewrite_message` maps the serialized TenantRecord to another one, and runs again after a conflict."""
-    key = encode_base64(f"/baton/v1/catalog/tenants/{name}")
+    rewrite_record(cluster, f"/baton/v1/catalog/tenants/{name}", rewrite_message)
+
+
+def rewrite_record(cluster, key_text, rewrite_message):
+    key = encode_base64(key_text)
 
     def replace_record():
         [entry] = call_etcd(cluster, "kv/range", {"key": key})["kvs"]
@@ -21,4 +25,4 @@ def rewrite_tenant_record(cluster, name, rewrite_message):
         write = {"request_put": {"key": key, "value": base64.b64encode(value).decode()}}
         return call_etcd(cluster, "kv/txn", {"compare": [comparison], "success": [write]}).get("succeeded")
 
-    wait_until(replace_record, f"the new record of {name}")
+    wait_until(replace_record, f"the new record of {key_text}")

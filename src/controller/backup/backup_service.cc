@@ -175,7 +175,12 @@ Task<StatusOr<proto::Empty>> BackupService::reload_jobs(proto::ReloadBackupJobsR
 }
 
 Task<> BackupService::run_jobs() {
-  for (;; co_await sleep_for(250ms)) {
+  for (bool is_record_deleted = false;; co_await sleep_for(250ms)) {
+    if (!has_controller_without_record(cluster_)) {
+      is_record_deleted = false;
+    } else if (!is_record_deleted && cluster_.node.catalog->is_current()) {
+      is_record_deleted = (co_await delete_job_record(&cluster_)).ok();
+    }
     if (!election_.is_leader()) {
       // Without etcd, this controller still moves streams and reports their lag, until another one does.
       if (continuous_backup_ &&

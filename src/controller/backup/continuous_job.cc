@@ -1,6 +1,7 @@
 #include "controller/backup/continuous_job.h"
 
 #include "backup/jobs.h"
+#include "catalog/continuous_job_record.h"
 #include "catalog/records.h"
 #include "controller/backup/concurrency.h"
 
@@ -10,14 +11,7 @@ namespace {
 using proto::ContinuousJobRecord;
 using OptionalJob = std::optional<proto::BackupJob>;
 
-constexpr const char* kRecordKey = "/baton/v1/continuous_backup";
 constexpr int kMaxFormerJobCount = 4096;
-
-bool has_controller_without_record(const Cluster& cluster) {
-  return std::ranges::any_of(
-      cluster.node.catalog->list_nodes("controller"),
-      [](const catalog::NodePtr& node) { return node->version().empty() || node->version() == "0.2.0"; });
-}
 
 struct JobObject {
   bool exists = false;
@@ -68,12 +62,24 @@ Task<Status> modify_job_record(Cluster* cluster, OptionalJob stored,
     return modify(*record, is_valid || stored);
   };
   const Status status = co_await cluster->call_etcd([&](catalog::EtcdClient& etcd) {
-    return catalog::modify_record<ContinuousJobRecord>(etcd, kRecordKey, modify_current).status();
+    return catalog::modify_record<ContinuousJobRecord>(etcd, catalog::kContinuousJobRecordKey, modify_current)
+        .status();
   });
   co_return absl::IsCancelled(status) ? OkStatus() : status;
 }
 
 }  // namespace
+
+bool has_controller_without_record(const Cluster& cluster) {
+  return std::ranges::any_of(
+      cluster.node.catalog->list_nodes("controller"),
+      [](const catalog::NodePtr& node) { return catalog::ignores_continuous_job_record(*node); });
+}
+
+Task<Status> delete_job_record(Cluster* cluster) {
+  co_return co_await cluster->call_etcd(
+      [](catalog::EtcdClient& etcd) { return etcd.remove(catalog::kContinuousJobRecordKey); });
+}
 
 Task<Status> replace_continuous_job(Cluster* cluster, OptionalJob job) {
   if (!has_controller_without_record(*cluster)) {

@@ -6,6 +6,7 @@ from support.control_plane import make_s3_client
 from support.items import create_item_tenant, insert_item, list_items
 from support.page_store import list_objects
 from support.second_bucket import wait_for_streams
+from support.tenant_records import rewrite_record
 
 JOB_KEY = "backup-jobs/continuous"
 
@@ -53,3 +54,15 @@ def test_unreadable_job_objects_block_no_backup(cluster, bucket):
     restart_controller(cluster)
     wait_for_streams(cluster)
     assert "restoration-0000000000000001" in cluster.run("backup", "status", check=False).stderr
+
+
+def test_stop_by_a_controller_of_the_previous_release_outlasts_its_upgrade(cluster, bucket):
+    bucket.run_backup(cluster, "create", "--continuous")
+    cluster.stop_node("controller-1")
+    # Release 0.2.0 registers its version (field 20), and its `backup stop` deletes only the object.
+    rewrite_record(cluster, "/baton/v1/catalog/nodes/controller-1", lambda message: message + b"\xa2\x01\x050.2.0")
+    make_s3_client(cluster).delete_object(Bucket="baton", Key=JOB_KEY)
+    cluster.start_node("controller-1")
+
+    cluster.run("tenant", "create", "depot", "--no-start")
+    assert get_continuous_bucket(cluster) is None and not list_objects(cluster, JOB_KEY)
