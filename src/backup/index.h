@@ -8,7 +8,7 @@
 #include "backup/lineage.h"
 #include "backup/wal_batch.h"
 
-// The index is the only object that is ever replaced. It names everything that a restoration reads.
+// The index names everything that a restoration reads.
 
 namespace baton::backup {
 

@@ -7,6 +7,7 @@
 #include <mutex>
 #include <set>
 
+#include "backup/stream_ends.h"
 #include "common/checksum.h"
 #include "common/crypto.h"
 #include "common/file.h"
@@ -33,8 +34,9 @@ int64_t parse_upload_time_us(const std::string& key) {
 }
 
 /// `unreadable_keys` are the batches with a damaged header, which can have the WAL of any timeline.
+/// `streamed_lsn` is a position that the timeline's stream has reached.
 Status check_tail_end(const proto::BackupEntry& entry, const proto::StreamPosition& end, const Chunks& chunks,
-                      const std::set<std::string>& unreadable_keys) {
+                      const std::set<std::string>& unreadable_keys, Lsn streamed_lsn) {
   const Lsn lsn(end.lsn());
   const auto is_required = [&](const std::string& key) {
     const int64_t max_time_us = entry.copy().rolled_back_to_us();
@@ -43,6 +45,10 @@ Status check_tail_end(const proto::BackupEntry& entry, const proto::StreamPositi
   const auto make_damage_error = [&](const std::string& key) {
     return make_error(StatusCode::kDataLoss, "object {}{} is damaged, so the copy ends at {}", kRootPrefix,
                       key, lsn);
+  };
+  const auto make_gap_error = [&](Lsn gap_end_lsn) {
+    return make_error(StatusCode::kDataLoss,
+                      "the streamed WAL from {} to {} is missing, so the copy ends there", lsn, gap_end_lsn);
   };
   const Lsn sealed_lsn(entry.record().history_end().lsn());
   for (const std::string& key : unreadable_keys) {
@@ -54,10 +60,10 @@ Status check_tail_end(const proto::BackupEntry& entry, const proto::StreamPositi
   for (const auto& [start_lsn, chunk] : chunks) {
     if (chunk.end.lsn() <= lsn.value || !is_required(chunk.batch_key)) continue;
     if (start_lsn <= lsn) return make_damage_error(chunk.batch_key);
-    return make_error(StatusCode::kDataLoss,
-                      "the streamed WAL from {} to {} is missing, so the copy ends there", lsn, start_lsn);
+    return make_gap_error(start_lsn);
   }
-  return OkStatus();
+  return lsn < streamed_lsn && entry.copy().rolled_back_to_us() == 0 ? make_gap_error(streamed_lsn)
+                                                                     : OkStatus();
 }
 
 void extend_tail(const Chunks& chunks, WalTail& tail) {
@@ -159,6 +165,8 @@ StatusOr<WalTails> read_wal_tails(const Bucket& bucket, const proto::BackupIndex
   }
   ThreadPool pool(kReadWidth);
   std::mutex mutex;
+  // These are read first, so that the listings have all WAL up to them.
+  ASSIGN_OR_RETURN(const StreamEnds stream_ends, read_stream_ends(bucket));
   ASSIGN_OR_RETURN(const auto batches, bucket.root->list(kBatchPrefix));
   RETURN_IF_ERROR(run_in_parallel(pool, kReadWidth, batches.size(), [&](size_t batch_index) {
     const std::string& key = batches[batch_index].key;
@@ -193,7 +201,8 @@ StatusOr<WalTails> read_wal_tails(const Bucket& bucket, const proto::BackupIndex
     for (const auto& segment : segments)
       own_chunks.emplace(segment.start_lsn, WalChunk())->second.end.set_lsn(segment.end_lsn.value);
     extend_tail(own_chunks, tail);
-    tail.damage = check_tail_end(entry, tail.end, own_chunks, unreadable_keys);
+    tail.damage = check_tail_end(entry, tail.end, own_chunks, unreadable_keys,
+                                 stream_ends.contains(timeline) ? stream_ends.at(timeline) : Lsn());
     return OkStatus();
   }));
   return tails;

@@ -8,6 +8,7 @@ namespace {
 constexpr Duration kStepInterval = 250ms;
 constexpr Duration kStreamRequestInterval = 500ms;
 constexpr Duration kStreamRequestTimeout = 1s;
+constexpr Duration kStreamEndsInterval = 1s;
 /// Compaction and expiry change a timeline without new WAL.
 constexpr Duration kIdleCopyInterval = 6h;
 constexpr Duration kMinStallDuration = 5s;
@@ -26,6 +27,8 @@ void ContinuousBackup::start() {
         repeat_step(shared_from_this(), &ContinuousBackup::update_index, kStepInterval, &index_error_));
   spawn(executor, repeat_step(shared_from_this(), &ContinuousBackup::assign_streams, kStreamRequestInterval,
                               &stream_error_));
+  spawn(executor, repeat_step(shared_from_this(), &ContinuousBackup::store_stream_ends, kStreamEndsInterval,
+                              &stream_ends_error_));
   spawn(executor,
         repeat_step(shared_from_this(), &ContinuousBackup::collect_garbage, copy_interval_, &garbage_error_));
 }
@@ -177,6 +180,23 @@ Task<Status> ContinuousBackup::assign_streams() {
       states_[position.timeline()].streamed = position;
   }
   co_return status;
+}
+
+Task<Status> ContinuousBackup::store_stream_ends() {
+  if (!run_) co_return OkStatus();
+  backup::StreamEnds ends;
+  bool has_advanced = false;
+  for (const auto& [timeline, copy] : run_->get_committed_copies()) {
+    const Lsn lsn(get_position(timeline).lsn());
+    if (lsn <= Lsn(copy.end_lsn())) continue;
+    ends[timeline] = lsn;
+    has_advanced |= !stored_stream_ends_.contains(timeline) || stored_stream_ends_.at(timeline) < lsn;
+  }
+  if (!has_advanced) co_return OkStatus();
+  CO_RETURN_IF_ERROR(co_await call_bucket(
+      [&] { return backup::write_stream_ends(backup::open_bucket(job_.bucket()), ends); }));
+  stored_stream_ends_ = std::move(ends);
+  co_return OkStatus();
 }
 
 Task<Status> ContinuousBackup::collect_garbage() {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "backup/stream_ends.h"
 #include "controller/backup/backup_run.h"
 
 namespace baton::controller {
@@ -43,6 +44,7 @@ class ContinuousBackup : public std::enable_shared_from_this<ContinuousBackup> {
   static Task<> copy_timeline(std::shared_ptr<ContinuousBackup> self, std::shared_ptr<BackupRun> run,
                               uint64_t timeline);
   Task<Status> assign_streams();
+  Task<Status> store_stream_ends();
   Task<Status> collect_garbage();
   /// Returns what a restoration would reach, which is nothing before the timeline's first committed copy.
   [[nodiscard]] proto::StreamPosition get_position(uint64_t timeline) const;
@@ -57,9 +59,11 @@ class ContinuousBackup : public std::enable_shared_from_this<ContinuousBackup> {
   /// When the index must next be written.
   TimePoint commit_time_ = TimePoint::max();
   std::map<uint64_t, TimelineState> states_;
+  backup::StreamEnds stored_stream_ends_;
   int collection_count_ = 0;
   Status index_error_;
   Status stream_error_;
+  Status stream_ends_error_;
   Status garbage_error_;
 };
 

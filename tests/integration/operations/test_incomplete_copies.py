@@ -8,6 +8,8 @@ from support.page_store import get_timeline, list_objects
 from support.second_bucket import replace_objects, wait_for_streams
 from support.waiting import wait_until
 
+STREAM_ENDS_KEY = "baton-backup/stream-ends"
+
 
 def read_object(site, key):
     return make_s3_client(site).get_object(Bucket="baton", Key=key)["Body"].read()
@@ -33,6 +35,8 @@ def test_damaged_or_missing_batch_is_reported_until_a_new_copy_replaces_it(clust
     for key in list_objects(bucket, "/batches/"):
         if key > keys[-1]:
             client.delete_object(Bucket="baton", Key=key)
+    # It could show that the deleted batches had WAL.
+    client.delete_object(Bucket="baton", Key=STREAM_ENDS_KEY)
     bucket.run_backup(cluster, "verify")
     for key in (keys[0], keys[-1]):
         content = read_object(bucket, key)
@@ -43,6 +47,21 @@ def test_damaged_or_missing_batch_is_reported_until_a_new_copy_replaces_it(clust
         assert "tenant depot" in bucket.read_error(cluster, "verify")
         assert "streamed WAL from" in bucket.read_error(bucket, "restore", "--tenant=depot", "--accept-data-loss")
         assert run_sql(bucket.get_url("depot"), "SELECT array_agg(label) FROM parcel") == ["parcel-label-0"]
+        bucket.run_backup(cluster, "create")
+        bucket.run_backup(cluster, "verify")
+
+
+def test_deletion_of_the_last_batches_is_reported(cluster, bucket):
+    cluster.run("tenant", "delete", "main", "--purge")
+    url = create_item_tenant(cluster, "depot")
+    bucket.run_backup(cluster, "create", "--continuous")
+    insert_item(url, 1)
+    wait_until(lambda: list_objects(bucket, STREAM_ENDS_KEY), "the record of the stream's end")
+    cluster.run("backup", "stop")
+    bucket.run_backup(cluster, "verify")
+    with replace_objects(bucket, "/batches/"):
+        assert "streamed WAL from" in bucket.read_error(cluster, "verify")
+        assert "streamed WAL from" in bucket.read_error(bucket, "restore", "--accept-data-loss")
         bucket.run_backup(cluster, "create")
         bucket.run_backup(cluster, "verify")
 
