@@ -12,7 +12,7 @@ second can end before the next command starts.
 
 **Failed attempt.** The first fix caused a regression, which an independent tester (a model) found: a restored tenant has no hold and
 expired, but a takeover counted the entry's hold, so a recovered site was refused every backup for up to a day. A takeover now ignores holds,
-and the index still keeps such a copy. The manual also invited a purge during a move, which drops the copy; it now says so.
+and the index still keeps such a copy. That caused [another loss](rehearsal-replaces-held-copy.md).
 
 **Cost.** A named tenant with a retention below a day can keep its storage, and its copy, for up to a day.
 

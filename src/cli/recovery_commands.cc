@@ -87,7 +87,7 @@ void print_plan(const std::string& name, const proto::TenantRecovery& plan) {
                plan.end_lsn() - plan.committed_lsn());
   }
   fmt::print(
-      "May be lost: acknowledged commits after {}. Only the lost keepers know whether any exist.\n"
+      "May be lost: acknowledged commits after {}. Only the lost keepers or a backup can have any.\n"
       "Lost: branching at earlier times. Keepers that return discard their copy of the old log.\n",
       Lsn(plan.end_lsn()));
   warn_of_unconfirmed_nodes(plan);

@@ -39,11 +39,9 @@ bool has_retention_ended(const TenantRecord& record) {
   return !assess_retention({make_deletion(record)}, {}, get_unix_time_us()).front().is_retained;
 }
 
-/// Returns whether only its hold keeps a deleted tenant, as opposed to one that was purged early.
-bool is_kept_by_hold(TenantRecord record) {
-  if (!record.has_history_end() || has_retention_ended(record)) return false;
-  record.clear_retained_until_us();
-  return has_retention_ended(record);
+/// The copy of a moved tenant outlasts its expiry and its purge at the first site.
+bool is_kept_by_hold(const TenantRecord& record) {
+  return record.has_history_end() && get_unix_time_us() < record.retained_until_us();
 }
 
 /// Returns whether a cluster that restores `record` of the index would have let it expire by now. A
@@ -71,7 +69,9 @@ Status make_divergence_error(const TenantRecord& record, std::string_view differ
   return make_error(
       StatusCode::kFailedPrecondition,
       "the backup keeps its copy of tenant {:?}, which has {}: the cluster may have returned to an "
-      "earlier state. Restore that copy in another cluster if you need it, and use another bucket",
+      "earlier state. To return to that copy, purge the tenant and restore it. To keep the cluster's "
+      "history, "
+      "use another bucket",
       record.name(), difference);
 }
 
@@ -98,7 +98,11 @@ Task<StatusOr<std::shared_ptr<BackupRun>>> BackupRun::begin(Cluster* cluster, pr
   CO_RETURN_IF_ERROR(co_await run->refresh_records());
   const uint64_t catalog_id = cluster->node.catalog->get_header().catalog_id();
   const std::set<uint64_t> present_timelines = backup::list_known_timelines(run->all_records_);
+  const auto own_tenants = backup::find_last_records(run->all_records_);
   const auto has_expired = [&](const TenantRecord& record) {
+    // The run would replace this entry with the cluster's history, so its hold counts.
+    if (own_tenants.contains(catalog::get_tenant_id(record)))
+      return record.has_history_end() && has_retention_ended(record);
     return has_expired_after_restoration(record, run->known_timelines_.contains(record.timeline()) &&
                                                      !present_timelines.contains(record.timeline()));
   };
@@ -142,6 +146,7 @@ Task<Status> BackupRun::refresh_records() {
     if (state == proto::TIMELINE_SEALED) awaited_ids_[timeline] = list_awaited_nodes(cluster_, deletion);
   }
   std::erase_if(copies_, [&](const auto& entry) { return !records_.contains(entry.first); });
+  std::erase_if(former_copy_ends_, [&](const auto& entry) { return all_records_.contains(entry.first); });
   std::erase_if(checked_timelines_, [&](uint64_t timeline) { return !records_.contains(timeline); });
   std::erase_if(verified_timelines_, [&](uint64_t timeline) {
     return !records_.contains(timeline) || backup::is_being_adopted(records_.at(timeline));
@@ -185,8 +190,7 @@ Task<Status> BackupRun::check_former_timelines(TenantRecord record) {
     if (is_verified(timeline) || !committed_copies_.contains(timeline)) continue;
     const auto former = records_.find(timeline);
     if (former == records_.end()) {
-      CO_RETURN_IF_ERROR(
-          co_await check_stored_divergence(record, timeline, record.restored_end_lsns().contains(timeline)));
+      CO_RETURN_IF_ERROR(co_await compare_former_end(record, timeline));
     } else if (!backup::is_being_adopted(former->second)) {
       CO_RETURN_IF_ERROR(co_await compare_wal(former->second));
     }
@@ -194,12 +198,51 @@ Task<Status> BackupRun::check_former_timelines(TenantRecord record) {
   co_return OkStatus();
 }
 
-Task<Status> BackupRun::record_divergence(TenantRecord record, std::string difference) {
-  if (!diverged_timelines_.contains(record.timeline())) {
-    CO_RETURN_IF_ERROR(co_await call_bucket(
-        [&] { return backup::set_divergence_marker(bucket_, record.timeline(), /*is_diverged=*/true); }));
-    diverged_timelines_.insert(record.timeline());
+Task<StatusOr<uint64_t>> BackupRun::find_former_copy_end(uint64_t timeline) {
+  if (former_copy_ends_.contains(timeline)) co_return former_copy_ends_.at(timeline);
+  co_await changed_.wait_until([&] { return !is_writing_index_; });
+  // One read of the batches serves every timeline that no stream extends any longer.
+  proto::BackupIndex index;
+  for (const proto::BackupEntry& entry : writer_.get_index().entries()) {
+    if (!all_records_.contains(entry.record().timeline())) *index.add_entries() = entry;
   }
+  CO_ASSIGN_OR_RETURN(const backup::WalTails tails,
+                      co_await call_bucket([&] { return backup::read_wal_tails(bucket_, index); }));
+  for (const proto::BackupEntry& entry : index.entries()) {
+    const uint64_t former_timeline = entry.record().timeline();
+    former_copy_ends_[former_timeline] =
+        backup::get_min_end_lsn(backup::get_restored_end(entry, tails.at(former_timeline)));
+  }
+  co_return former_copy_ends_.contains(timeline) ? former_copy_ends_.at(timeline) : 0;
+}
+
+Task<Status> BackupRun::compare_former_end(TenantRecord record, uint64_t timeline) {
+  // Without such an end, a restore or a deletion has replaced the timeline, and its record has expired.
+  if (!record.restored_end_lsns().contains(timeline))
+    co_return co_await check_stored_divergence(record, timeline, /*contains_copy=*/false);
+  const Lsn own_lsn(record.restored_end_lsns().at(timeline));
+  CO_ASSIGN_OR_RETURN(const uint64_t copied_lsn, co_await find_former_copy_end(timeline));
+  // A restoration ends exactly with the copy, whereas a longer recovered history can have other commits.
+  if (Lsn(copied_lsn) <= own_lsn)
+    co_return co_await check_stored_divergence(record, timeline, Lsn(copied_lsn) == own_lsn);
+  CO_RETURN_IF_ERROR(co_await store_divergence_marker(timeline));
+  const Status error = make_divergence_error(
+      record,
+      fmt::format("commits from {} to {} on timeline {}", own_lsn, Lsn(copied_lsn), TimelineId(timeline)));
+  co_return make_error(error.code(), "{}, or have all tenants copied anew by deleting object {}{}",
+                       error.message(), backup::kRootPrefix, backup::kIndexKey);
+}
+
+Task<Status> BackupRun::store_divergence_marker(uint64_t timeline) {
+  if (diverged_timelines_.contains(timeline)) co_return OkStatus();
+  CO_RETURN_IF_ERROR(co_await call_bucket(
+      [&] { return backup::set_divergence_marker(bucket_, timeline, /*is_diverged=*/true); }));
+  diverged_timelines_.insert(timeline);
+  co_return OkStatus();
+}
+
+Task<Status> BackupRun::record_divergence(TenantRecord record, std::string difference) {
+  CO_RETURN_IF_ERROR(co_await store_divergence_marker(record.timeline()));
   co_return make_divergence_error(record, difference);
 }
 

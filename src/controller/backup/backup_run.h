@@ -55,6 +55,12 @@ class BackupRun {
   [[nodiscard]] Status check_last_timeline(const proto::TenantRecord& record) const;
   Task<Status> check_former_timelines(proto::TenantRecord record);
   Task<Status> compare_wal(proto::TenantRecord record);
+  /// Returns the position up to which a restoration would have `timeline`, which has no record in the
+  /// cluster.
+  Task<StatusOr<uint64_t>> find_former_copy_end(uint64_t timeline);
+  /// Fails if the copy of such a former timeline of `record` reaches beyond its recovery or restoration.
+  Task<Status> compare_former_end(proto::TenantRecord record, uint64_t timeline);
+  Task<Status> store_divergence_marker(uint64_t timeline);
   /// Stores the divergence, and returns its error.
   Task<Status> record_divergence(proto::TenantRecord record, std::string difference);
   /// Fails for a stored divergence of `timeline`, or removes it if the cluster now has all of that copy.
@@ -92,6 +98,8 @@ class BackupRun {
   std::set<uint64_t> verified_timelines_;
   /// The timelines with a divergence marker in the bucket.
   std::set<uint64_t> diverged_timelines_;
+  /// The results of find_former_copy_end.
+  std::map<uint64_t, uint64_t> former_copy_ends_;
   /// By held timeline.
   std::map<uint64_t, TimePoint> renewal_times_;
   /// The timelines whose latest copy by this run has succeeded, so that its objects are known to exist.

@@ -72,6 +72,9 @@ Transition commit_replacement(const StepContext& context) {
   if (context.operation.has_recovery()) {
     (*transition.tenant->mutable_settings())[kDataLostAfterParameter] =
         to_string(Lsn(observations.plan.start_lsn()));
+    // The surviving WAL can end within a record, after the successor's start.
+    (*transition.tenant->mutable_restored_end_lsns())[replaced.timeline()] =
+        std::max(observations.replacement.end_lsn(), observations.plan.start_lsn());
   }
   proto::TenantRecovery& result = *transition.operation.mutable_replacement() = observations.replacement;
   result.set_old_timeline(replaced.timeline());

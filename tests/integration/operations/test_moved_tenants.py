@@ -123,3 +123,13 @@ def test_deleted_tenant_does_not_expire_until_its_copy_has_succeeded(cluster, bu
     bucket.run_backup(cluster, "create", "--tenant=depot")
     bucket.run_backup(bucket, "restore", "--tenant=depot")
     assert list_items(bucket.get_url("depot")) == [1]
+
+
+def test_purge_at_the_first_site_keeps_the_copy_of_a_moved_tenant(cluster, bucket):
+    insert_item(create_item_tenant(cluster, "depot"), 1)
+    cluster.run("tenant", "delete", "depot")
+    bucket.run_backup(cluster, "create", "--tenant=depot")
+    cluster.run("tenant", "delete", "depot", "--purge")
+    bucket.run_backup(cluster, "create")
+    bucket.run_backup(bucket, "restore", "--tenant=depot")
+    assert list_items(bucket.get_url("depot")) == [1]

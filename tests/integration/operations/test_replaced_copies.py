@@ -76,6 +76,23 @@ def test_old_rehearsal_does_not_take_over_a_copy_with_later_commits(cluster, sit
     bucket.run_backup(site, "create")
 
 
+def test_old_rehearsal_does_not_take_over_the_held_copy_of_a_moved_tenant(cluster, site, bucket):
+    url = create_item_tenant(cluster, "depot", "--retention=1s")
+    timeline = get_timeline(cluster, "depot")
+    bucket.run_backup(cluster, "create")
+    bucket.run_backup(site, "restore", "--accept-data-loss")
+    insert_item(url, 1)
+    bucket.run_backup(cluster, "create", "--tenant=depot")
+    cluster.run("tenant", "delete", "depot")
+    bucket.run_backup(cluster, "create", "--tenant=depot")
+    wait_for_expiry(cluster, timeline)
+    assert 'later commits of tenant "depot"' in bucket.read_error(site, "create")
+    site.run("tenant", "delete", "depot", "--purge")
+    bucket.run_backup(site, "create")
+    bucket.run_backup(site, "restore", "--tenant=depot")
+    assert list_items(site.get_url("depot")) == [1]
+
+
 def test_tenant_moves_back_after_its_earlier_timelines_have_expired(cluster, site, bucket):
     insert_item(create_item_tenant(cluster, "depot"), 1)
     cluster.run("tenant", "delete", "depot")
