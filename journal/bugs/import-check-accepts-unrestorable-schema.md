@@ -16,11 +16,12 @@ The check read only the source's catalogs, which record neither.
 ## Fix
 
 It restores the schema into its trial tenant and refreshes the views there. The tables are empty, so only a missing object and an
-unpopulated input count as errors. A call that only rows would reach is not tried, and an import without `--check` still fails late.
+unpopulated input count as errors. A call that only rows would reach is not tried. An import without `--check`, which
+at first still failed after its copy, runs the trial too if the source has an older extension or such a view.
 
 ## Cost
 
-`--check` takes as long as a dump and restore of the schema.
+`--check` takes as long as a dump and restore of the schema. Such an import takes that much longer, and creates its tenant twice.
 
 ## Test
 

@@ -10,6 +10,7 @@
 #include "importer/stream.h"
 #include "importer/views.h"
 #include "importer/write_block.h"
+#include "importer/write_guards.h"
 #include "sql_client/interruption.h"
 
 namespace baton::cli {
@@ -128,7 +129,7 @@ Status copy_final_state(const ImportStream& stream, const WriteBlock& block, Sch
   RETURN_IF_ERROR(copy_sequences(stream, "true"));
   RETURN_IF_ERROR(adapt_jobs(stream.source_database, stream.tenant_url, role_map));
   RETURN_IF_ERROR(refresh_views(stream, settings));
-  RETURN_IF_ERROR(block.check_no_open_transactions());
+  RETURN_IF_ERROR(block.exclude_superusers(Clock::now() + timeout));
   return check_no_later_commits(stream, applied_lsn, Clock::now() + timeout);
 }
 
@@ -141,17 +142,27 @@ Status drop_subscription(const ImportStream& stream, TimePoint deadline) {
   }
 }
 
-/// Runs `copy_state`, which begins `block`. Commits the block if that succeeds, and undoes it otherwise.
-Status run_in_write_block(const WriteBlock& block, std::string_view database_name, std::string_view slot_name,
+/// The guards of an open database refuse nothing, so a failure is no error.
+void remove_write_guards(const SourceDatabase& database) {
+  if (const Status status = drop_write_guards(database); !status.ok()) {
+    fmt::print(stderr, "note: DROP SCHEMA {} CASCADE removes the remaining triggers of the cutover ({})\n",
+               kWriteGuardSchema, status);
+  }
+}
+
+/// Runs `copy_state`, which begins `block` in the source of `stream`. Commits the block if that succeeds, and
+/// undoes it otherwise.
+Status run_in_write_block(const WriteBlock& block, std::string_view database_name, const ImportStream& stream,
                           const std::function<Status()>& copy_state) {
   fmt::print(stderr,
              "stopping writes to {}; in any database of its server, this would allow them again:\n"
              "  BEGIN READ WRITE; {}; COMMIT\n",
              database_name, block.get_undo_statements());
   Status status = run_interruptibly(copy_state);
-  if (status.ok()) status = block.commit(slot_name);
+  if (status.ok()) status = block.commit(stream.slot_name);
   if (status.ok()) return status;
   const Status undo_status = block.undo();
+  if (undo_status.ok()) remove_write_guards(stream.source_database);
   return add_context(status, undo_status.ok()
                                  ? fmt::format("{} has its own settings again", database_name)
                                  : fmt::format("{} is still blocked ({})", database_name, undo_status));
@@ -190,7 +201,7 @@ Status copy_state_back(const ImportStream& import_stream, const ImportStream& st
   RETURN_IF_ERROR(refresh_views(stream, settings));
   ASSIGN_OR_RETURN(const auto tables, list_compared_tables(stream, /*includes_all_tables=*/true));
   RETURN_IF_ERROR(compare_idle_tables(import_stream, role_map, tables));
-  RETURN_IF_ERROR(block.check_no_open_transactions());
+  RETURN_IF_ERROR(block.exclude_superusers(Clock::now() + timeout));
   return monitor.check_no_changes();
 }
 
@@ -215,14 +226,17 @@ Status complete_source(const ImportStream& import_stream, const ImportStream& st
                    SourceSettings::read(import_stream.source_database, import_stream.tenant_url));
   SchemaComparison comparison(import_stream, std::move(reader), role_map, std::move(source_settings));
   RETURN_IF_ERROR(run_interruptibly([&] {
+    const ReverseStream reverse(import_stream);
+    RETURN_IF_ERROR(reverse.allow_table_copies());
     RETURN_IF_ERROR(check_all_data_is_published(stream));
     RETURN_IF_ERROR(comparison.compare_objects(/*accepts_default_owner=*/true));
+    RETURN_IF_ERROR(reverse.wait_for_table_copies(Clock::now() + timeout));
     return stream.wait_until_current(Clock::now() + timeout);
   }));
   ASSIGN_OR_RETURN(const SourceSettings tenant_settings,
                    SourceSettings::read(stream.source_database, stream.tenant_url));
   RETURN_IF_ERROR(block.prepare());
-  return run_in_write_block(block, "the tenant", stream.slot_name, [&] {
+  return run_in_write_block(block, "the tenant", stream, [&] {
     return copy_state_back(import_stream, stream, block, comparison, role_map, tenant_settings, timeout);
   });
 }
@@ -252,6 +266,7 @@ Status return_to_source(const ImportStream& import_stream, const CutoverOptions&
                    list_unpublished_extension_tables(stream.source_database, stream.slot_name));
   for (const std::string& name : table_names)
     fmt::print(stderr, "note: changes to the extension's table {} are not copied back\n", name);
+  remove_write_guards(import_stream.source_database);
   fmt::print(stderr,
              "the source has all data of tenant {}: open it if it is closed, and point the clients at it\n",
              tenant_name);
@@ -312,7 +327,7 @@ Status cut_over(ClusterClient& cluster, const CutoverOptions& options) {
   if (status.ok() && !options.is_check_only) status = block.prepare();
   const TimePoint start_time = Clock::now();
   if (status.ok() && !options.is_check_only) {
-    status = run_in_write_block(block, "the source", stream.slot_name, [&] {
+    status = run_in_write_block(block, "the source", stream, [&] {
       RETURN_IF_ERROR(
           copy_final_state(stream, block, comparison, role_map, settings, !compares_online, timeout));
       return options.keeps_source_current ? reverse.create_slot() : OkStatus();

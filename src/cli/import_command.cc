@@ -22,7 +22,9 @@
 #include "importer/roles.h"
 #include "importer/settings.h"
 #include "importer/stream.h"
+#include "importer/text_formats.h"
 #include "importer/views.h"
+#include "importer/write_guards.h"
 #include "protocol/controller.pb.h"
 #include "sql_client/interruption.h"
 
@@ -138,24 +140,11 @@ Status recreate_database(const std::string& url, const std::string& name, const 
   return run_query(url, "CREATE EXTENSION baton").status();
 }
 
-/// A dump and a subscription pass money values as text, whose format and scale depend on lc_monetary.
-Status check_money_format(const SourceDatabase& source_database, const std::string& tenant_url) {
-  ASSIGN_OR_RETURN(const std::string user, run_query(source_database, R"(
-    SELECT pg_describe_object(catalog, id, number) FROM (
-      SELECT 'pg_class'::regclass, attrelid, attnum::int, atttypid FROM pg_attribute WHERE NOT attisdropped
-      UNION ALL SELECT tableoid, oid, 0, typbasetype FROM pg_type
-      UNION ALL SELECT 'pg_type'::regclass, rngtypid, 0, rngsubtype FROM pg_range) AS used(catalog, id, number, type_id)
-    WHERE id >= 16384 AND type_id IN ('money'::regtype, 'money[]'::regtype) LIMIT 1)"));
-  if (user.empty()) return OkStatus();
-  const std::string sample_query = "SELECT concat_ws(' and ', 1234567.891::money, (-1)::money)";
-  ASSIGN_OR_RETURN(const std::string source_sample, run_query(source_database, sample_query));
-  ASSIGN_OR_RETURN(const std::string tenant_sample, run_query(tenant_url, sample_query));
-  if (source_sample == tenant_sample) return OkStatus();
-  ASSIGN_OR_RETURN(const std::string locale, run_query(source_database, "SHOW lc_monetary"));
-  return make_error(StatusCode::kFailedPrecondition,
-                    "{} has the type money, which the source writes as {} and the tenant as {}: install the "
-                    "source's locale on the agents' machines, and pass --set lc_monetary={}",
-                    user, source_sample, tenant_sample, locale);
+/// Unlike pg_dump, the subscription's processes get no client options.
+Status check_streamed_money_format(const ImportStream& stream) {
+  ASSIGN_OR_RETURN(const std::string sender_url, remove_client_options(stream.source_database.get_url()));
+  return add_context(check_money_format(sender_url, stream.tenant_url),
+                     "a subscription ignores the options of --from");
 }
 
 struct Dump {
@@ -276,7 +265,9 @@ StatusOr<RoleScripts> prepare_tenant(const ImportStream& stream, const std::stri
   // Even if this command is killed, no application gets a partial copy. No other role has a password.
   RETURN_IF_ERROR(run_query(url, fmt::format("ALTER ROLE {} NOLOGIN", kOwnerRole)).status());
   obstacles.add_error(check_extensions(source_database, url));
-  obstacles.add_error(check_money_format(source_database, url));
+  Status money_status = check_money_format(source_database.get_url(), url);
+  if (money_status.ok() && options.follows_source) money_status = check_streamed_money_format(stream);
+  obstacles.add_error(money_status);
   obstacles.add_error(check_builtin_text_search(source_database, url));
   ASSIGN_OR_RETURN(const SourceSettings settings, SourceSettings::read(source_database, url));
   for (const std::string& description : settings.list_limitations())
@@ -365,6 +356,8 @@ Status copy_database(const ImportStream& stream, const proto::TenantRecord& tena
     delete_new_sources = fmt::format("DELETE FROM {} AND token <> ALL ({})", source_rows, names);
   }
   RETURN_IF_ERROR(restore_with_source_names(stream, settings, role_map, dump, jobs));
+  // An earlier cutover can have left them in the source.
+  RETURN_IF_ERROR(drop_write_guards(SourceDatabase(url)));
   if (has_tokens) RETURN_IF_ERROR(run_query(url, delete_new_sources).status());
   RETURN_IF_ERROR(copy_missing_token_marks(source_database, url));
   RETURN_IF_ERROR(adapt_jobs(source_database, url, role_map));
@@ -377,7 +370,7 @@ Status copy_database(const ImportStream& stream, const proto::TenantRecord& tena
   RETURN_IF_ERROR(store_source_settings(stream, settings, tenant, options.follows_source));
   if (options.follows_source) {
     // The copied settings apply to the subscription too.
-    RETURN_IF_ERROR(check_money_format(source_database, url));
+    RETURN_IF_ERROR(check_streamed_money_format(stream));
     RETURN_IF_ERROR(
         stream.create_subscription(table_versions, role_scripts.is_default_role_limited, role_map));
   }
@@ -482,6 +475,13 @@ Status import_tenant(ClusterClient& cluster, const ImportOptions& options) {
   };
   ImportStream stream{.source_database = source_database};
   if (options.is_check_only) print_limitations();
+  ASSIGN_OR_RETURN(const bool is_trial_needed, may_refuse_schema(source_database));
+  if (is_trial_needed && !options.is_check_only) {
+    fmt::print(stderr, "trying the schema without rows\n");
+    ImportOptions trial_options = options;
+    trial_options.is_check_only = true;
+    RETURN_IF_ERROR(create_copy(cluster, stream, trial_options, role_map, obstacles));
+  }
   RETURN_IF_ERROR(create_copy(cluster, stream, options, role_map, std::move(obstacles)));
   if (options.is_check_only) {
     fmt::print(stderr, "the source has no obstacle\n");

@@ -21,14 +21,17 @@ constexpr std::string_view kColumnReferences = R"(
     LEFT JOIN pg_get_catalog_foreign_keys() ON fktable = attrelid AND fkcols[cardinality(fkcols)] = attname)";
 
 /// Defines the objects that a dump omits although their OID is not that of a system object: temporary ones,
-/// members of extensions, invalid indexes, implicit ones such as array types, and the parts of all these.
+/// members of extensions, invalid indexes, implicit ones such as array types, and the parts of all these. It
+/// includes the write guards of a cutover.
 constexpr std::string_view kOmittedObjects = R"(
   WITH RECURSIVE omitted(catalog, id) AS (
     (SELECT classid, objid FROM pg_depend WHERE objid >= 16384 AND (deptype = 'e'
        OR deptype = 'i' AND classid <> ALL ('{pg_class,pg_attrdef,pg_amop,pg_amproc}'::regclass[])
        OR refclassid = 'pg_namespace'::regclass AND refobjid IN (
-         SELECT oid FROM pg_namespace WHERE nspname ~ '^(pg_temp_|information_schema$)'))
-     UNION ALL SELECT tableoid, oid FROM pg_namespace WHERE nspname ~ '^(pg_|information_schema$)'
+         SELECT oid FROM pg_namespace WHERE nspname ~ '^(pg_temp_|information_schema$|baton_write_block$)'))
+     UNION ALL SELECT tableoid, oid FROM pg_namespace WHERE nspname ~ '^(pg_|information_schema$|baton_write_block$)'
+     UNION ALL SELECT t.tableoid, t.oid FROM pg_trigger t JOIN pg_proc p ON tgfoid = p.oid
+       WHERE pronamespace = to_regnamespace('baton_write_block')
      UNION ALL SELECT tableoid, oid FROM pg_class WHERE relkind = 't'
      UNION ALL SELECT c.tableoid, c.oid FROM pg_index JOIN pg_class c ON indexrelid = c.oid
        WHERE NOT indisvalid AND relkind = 'i')
@@ -81,7 +84,7 @@ constexpr std::string_view kPrivilegeQuery = R"(,
       WHERE privilege_type <> '{}') AS difference(grantee, privileges),
     LATERAL (SELECT CASE grantee WHEN 0 THEN 'PUBLIC' ELSE grantee::regrole::text END) AS role(grantee_name),
     pg_identify_object(catalog, id, number)
-  WHERE grantee_name <> quote_ident($1) AND coalesce(schema, identity) !~ '^"(pg_temp_|baton")')";
+  WHERE grantee_name <> quote_ident($1) AND coalesce(schema, identity) !~ '^"(pg_temp_|baton"|baton_write_block")')";
 
 struct CatalogColumn {
   std::string name;

@@ -101,10 +101,12 @@ StatusOr<Session> open_snapshot_session(const SourceDatabase& source_database,
   return session;
 }
 
-StatusOr<std::vector<ContentDigest>> make_digest_queries(PGconn* source, const std::string& columns_query,
+/// `server_version` is the lower one of the two databases.
+StatusOr<std::vector<ContentDigest>> make_digest_queries(PGconn* source, int server_version,
+                                                         const std::string& columns_query,
                                                          const std::vector<std::string>& parameters = {}) {
   ASSIGN_OR_RETURN(const QueryResult rows, run_statement(source, columns_query, parameters));
-  const int extra_float_digits = PQserverVersion(source) >= kExactFloatsVersion ? 3 : 0;
+  const int extra_float_digits = server_version >= kExactFloatsVersion ? 3 : 0;
   std::vector<ContentDigest> digests;
   for (int row = 0; row < PQntuples(rows.get()); ++row) {
     ContentDigest& digest = digests.emplace_back();
@@ -171,7 +173,8 @@ StatusOr<bool> has_generated_columns(const SourceDatabase& source_database) {
 StatusOr<std::vector<ContentDigest>> read_generated_digests(const SourceDatabase& source_database,
                                                             const std::string& snapshot_name) {
   ASSIGN_OR_RETURN(const Session source, open_snapshot_session(source_database, snapshot_name));
-  ASSIGN_OR_RETURN(auto digests, make_digest_queries(source.get(), kGeneratedColumnsQuery));
+  ASSIGN_OR_RETURN(auto digests,
+                   make_digest_queries(source.get(), PQserverVersion(source.get()), kGeneratedColumnsQuery));
   for (ContentDigest& digest : digests) {
     ASSIGN_OR_RETURN(digest.digest, run_query(source.get(), digest.query));
   }
@@ -199,7 +202,10 @@ StatusOr<std::vector<ContentDigest>> list_compared_tables(const ImportStream& st
                                                           bool includes_all_tables) {
   ASSIGN_OR_RETURN(const std::string table_versions, stream.read_initial_table_versions());
   ASSIGN_OR_RETURN(const Session source, open_deparse_session(stream.source_database));
+  // During `cutover --back`, this is the older server.
+  ASSIGN_OR_RETURN(const Session subscriber, open_session(stream.tenant_url));
   return make_digest_queries(source.get(),
+                             std::min(PQserverVersion(source.get()), PQserverVersion(subscriber.get())),
                              fmt::format("{} {} {}", kGeneratedCalls, kTableVersions, kComparedTablesQuery),
                              {table_versions, stream.slot_name, includes_all_tables ? "true" : "false"});
 }

@@ -235,6 +235,17 @@ Status check_builtin_text_search(const SourceDatabase& source_database, const st
       names);
 }
 
+StatusOr<bool> may_refuse_schema(const SourceDatabase& source_database) {
+  ASSIGN_OR_RETURN(const std::string result, run_query(source_database, R"(
+    SELECT EXISTS (SELECT FROM pg_extension LEFT JOIN pg_available_extensions ON extname = name
+                   WHERE extname NOT IN ('plpgsql', 'baton') AND (is_older OR extversion <> default_version))
+      OR (is_older OR EXISTS (SELECT FROM pg_class WHERE NOT relispopulated))
+        AND EXISTS (SELECT FROM pg_class WHERE relkind = 'm' AND relispopulated)
+        AND EXISTS (SELECT FROM pg_proc WHERE oid >= 16384 AND probin ISNULL)
+    FROM (SELECT current_setting('server_version_num')::int < 170000) AS server(is_older))"));
+  return result == "t";
+}
+
 StatusOr<std::vector<std::string>> list_limitations(const SourceDatabase& source_database,
                                                     const RoleMap& role_map, bool follows_source) {
   std::string query = fmt::format(kLimitationsQuery, role_map.make_name_expression("rolname"));

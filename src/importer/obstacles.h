@@ -31,6 +31,10 @@ class Obstacles {
 /// Fails if either database has changed a built-in text search configuration or dictionary, and they differ.
 Status check_builtin_text_search(const SourceDatabase& source_database, const std::string& tenant_url);
 
+/// Returns whether the source has what only a trial restore can check: an extension of an older version, or a
+/// materialized view whose function may use an unqualified name or an unpopulated view.
+StatusOr<bool> may_refuse_schema(const SourceDatabase& source_database);
+
 /// Describes what an import from this source does not carry over or guarantee.
 StatusOr<std::vector<std::string>> list_limitations(const SourceDatabase& source_database,
                                                     const RoleMap& role_map, bool follows_source);

@@ -1,17 +1,29 @@
 #include "importer/reverse_stream.h"
 
+#include <thread>
+
 #include "common/crypto.h"
 #include "importer/secrets.h"
+#include "importer/text_formats.h"
 
 namespace baton::importer {
 namespace {
 
 /// The source stores this role's password instead of the superuser's. No comparison or later import includes
-/// it.
+/// it. Before PostgreSQL 15, a subscriber does not request the output formats that are exact and unambiguous.
 constexpr std::string_view kCreateStatements = R"(
   CREATE ROLE baton_reverse LOGIN REPLICATION;
+  ALTER ROLE baton_reverse SET DateStyle = ISO;
+  ALTER ROLE baton_reverse SET IntervalStyle = postgres;
+  ALTER ROLE baton_reverse SET extra_float_digits = 3;
+  ALTER ROLE baton_reverse SET search_path = pg_catalog;
   DO $$ BEGIN EXECUTE format('GRANT CONNECT ON DATABASE %I TO baton_reverse', current_database()); END $$;
   CREATE PUBLICATION {} {})";
+
+/// The subscription copies the rows of a table that is published later, which no policy may filter.
+constexpr const char* kAllowTableCopies =
+    "SET client_min_messages = warning; ALTER ROLE baton_reverse BYPASSRLS; GRANT pg_read_all_data TO "
+    "baton_reverse";
 
 constexpr const char* kDropRole = R"(
   DO $$ BEGIN IF to_regrole('baton_reverse') NOTNULL THEN DROP OWNED BY baton_reverse; DROP ROLE baton_reverse; END IF;
@@ -51,6 +63,9 @@ Status ReverseStream::prepare(const std::string& connection_options) const {
         "suspend them: {}. Disable them in both databases, or use a superuser",
         trigger_names);
   }
+  ASSIGN_OR_RETURN(const std::string worker_url,
+                   remove_client_options(import_stream_.source_database.get_url()));
+  RETURN_IF_ERROR(check_parser_settings(worker_url));
   // FOR ALL TABLES would refuse an UPDATE of each table that the tenant later gets without a key.
   ASSIGN_OR_RETURN(const std::string table_clause,
                    make_table_clause(stream_.source_database, kIsNoExtensionMember));
@@ -63,6 +78,8 @@ Status ReverseStream::prepare(const std::string& connection_options) const {
       run_statement(tenant.get(), fmt::format(kCreateStatements, stream_.slot_name, table_clause)).status());
   RETURN_IF_ERROR(
       run_secret_statement(tenant.get(), "ALTER ROLE baton_reverse PASSWORD %L", parameters["password"]));
+  RETURN_IF_ERROR(allow_table_copies());
+  RETURN_IF_ERROR(check_money_format(worker_url, format_connection_string(parameters)));
   RETURN_IF_ERROR(import_stream_.copy_comment_to_reverse_publication());
   return add_context(
       run_secret_statement(source.get(),
@@ -71,6 +88,30 @@ Status ReverseStream::prepare(const std::string& connection_options) const {
                                        stream_.slot_name),
                            format_connection_string(parameters) + connection_options),
       "the source cannot subscribe to the tenant");
+}
+
+Status ReverseStream::allow_table_copies() const {
+  return run_query(stream_.source_database, kAllowTableCopies).status();
+}
+
+Status ReverseStream::wait_for_table_copies(TimePoint deadline) const {
+  ASSIGN_OR_RETURN(const std::string missing_tables, stream_.list_unsubscribed_tables("true"));
+  if (!missing_tables.empty()) {
+    return make_error(StatusCode::kFailedPrecondition,
+                      "the source does not follow {}: run ALTER SUBSCRIPTION {} REFRESH PUBLICATION in it",
+                      missing_tables, stream_.slot_name);
+  }
+  for (;; std::this_thread::sleep_for(100ms)) {
+    ASSIGN_OR_RETURN(const std::string tables, stream_.list_unsubscribed_tables(kIsTableReady));
+    if (tables.empty()) return OkStatus();
+    if (Clock::now() >= deadline) {
+      return make_error(
+          StatusCode::kDeadlineExceeded,
+          "the source has not copied the rows of {} yet: its log has the subscription's errors, "
+          "and these tables must be empty in it",
+          tables);
+    }
+  }
 }
 
 Status ReverseStream::create_slot() const {

@@ -1,10 +1,14 @@
 #include "importer/schema.h"
 
+#include <absl/strings/match.h>
+#include <absl/strings/str_replace.h>
 #include <fmt/ranges.h>
 
 #include <future>
+#include <set>
 
 #include "importer/obstacles.h"
+#include "importer/text_formats.h"
 
 namespace baton::importer {
 namespace {
@@ -82,6 +86,56 @@ void replace_default_owner(const SchemaObjects& source_objects, SchemaObjects& t
   }
 }
 
+/// Returns the names of the privileges of the entry of pg_default_acl that is named `entry_name`.
+std::vector<std::string> list_default_grants(const SchemaObjects& objects, const std::string& entry_name) {
+  const std::string infix = fmt::format(" ON {} TO ", entry_name);
+  std::vector<std::string> names;
+  for (const auto& [name, object] : objects) {
+    if (object.catalog.empty() && absl::StrContains(name, infix)) names.push_back(name);
+  }
+  return names;
+}
+
+/// Assigns each default privilege of the tenant's default role to a role that has it in the source. The name
+/// of such an entry contains its role.
+void replace_default_grantor(const SchemaObjects& source_objects, SchemaObjects& tenant_objects) {
+  const auto make_prefix = [](std::string_view role) {
+    return fmt::format("default acl for role {} ", role);
+  };
+  const std::string prefix = make_prefix(fmt::format("\"{}\"", kOwnerRole));
+  std::vector<std::string> entry_names;
+  for (const auto& [name, object] : tenant_objects) {
+    if (name.starts_with(prefix) && !source_objects.contains(name)) entry_names.push_back(name);
+  }
+  for (const std::string& entry_name : entry_names) {
+    const std::vector<std::string> grants = list_default_grants(tenant_objects, entry_name);
+    // The best entry of the source has all of these grants, and the most that the tenant lacks.
+    SchemaObjects best_additions;
+    bool is_matched = false;
+    for (const auto& [source_name, source_object] : source_objects) {
+      if (source_object.catalog != "pg_default_acl") continue;
+      const std::string& role = source_object.properties.at("defaclrole");
+      if (source_name != make_prefix(role) + entry_name.substr(prefix.size())) continue;
+      std::set<std::string> missing_grants;
+      for (const std::string& grant : grants)
+        missing_grants.insert(absl::StrReplaceAll(grant, {{entry_name, source_name}}));
+      SchemaObjects additions = {{source_name, source_object}};
+      for (const std::string& grant : list_default_grants(source_objects, source_name)) {
+        // The comparison omits the default role's own privileges.
+        if (missing_grants.erase(grant) > 0 || grant.ends_with(" TO " + role)) additions.try_emplace(grant);
+      }
+      std::erase_if(additions, [&](const auto& entry) { return tenant_objects.contains(entry.first); });
+      if (!missing_grants.empty()) continue;
+      is_matched = true;
+      if (additions.size() > best_additions.size()) best_additions = std::move(additions);
+    }
+    if (!is_matched) continue;
+    tenant_objects.erase(entry_name);
+    for (const std::string& grant : grants) tenant_objects.erase(grant);
+    tenant_objects.merge(best_additions);
+  }
+}
+
 StatusOr<Session> apply_deparse_settings(StatusOr<Session> session) {
   RETURN_IF_ERROR(session.status());
   RETURN_IF_ERROR(
@@ -115,13 +169,22 @@ Status SchemaComparison::compare_objects(bool accepts_default_owner) {
   ASSIGN_OR_RETURN(const SchemaObjects source_objects, source_result.get());
   ASSIGN_OR_RETURN(const bool is_superuser, stream_.source_database.has_superuser());
   if (!is_superuser) erase_hidden_options(source_objects, tenant_objects);
-  if (accepts_default_owner && !filter.ignored_role.empty())
+  if (accepts_default_owner && !filter.ignored_role.empty()) {
     replace_default_owner(source_objects, tenant_objects);
+    replace_default_grantor(source_objects, tenant_objects);
+  }
+
+  ASSIGN_OR_RETURN(const std::string own_role_name,
+                   run_query(source.get(), fmt::format("SELECT quote_ident({})",
+                                                       role_map_.make_name_expression("session_user"))));
 
   std::vector<std::string> differences;
   for (const auto& [name, source_object] : source_objects) {
     if (const auto entry = tenant_objects.find(name); entry == tenant_objects.end()) {
-      differences.push_back("only the source has " + name);
+      const auto value = source_object.properties.find(kSettingProperty);
+      if (value == source_object.properties.end() ||
+          !is_required_parser_setting(name, value->second, own_role_name))
+        differences.push_back("only the source has " + name);
     } else if (source_object.properties != entry->second.properties) {
       RETURN_IF_ERROR(compare_properties(tenant.get(), name, source_object, entry->second, differences));
     }

@@ -90,9 +90,10 @@ StatusOr<Snapshot> create_logical_slot(const SourceDatabase& source_database,
     RETURN_IF_ERROR(add_context(result.status(), "cannot create a slot in the source"));
     return result;
   };
-  RETURN_IF_ERROR(run_command(fmt::format("SET search_path = pg_catalog; SET lock_timeout = {}; {}",
-                                          to_milliseconds(timeout), kNoTimeoutsQuery))
-                      .status());
+  // The WAL sender of an older minor release refuses several statements in one message.
+  RETURN_IF_ERROR(run_command("SET search_path = pg_catalog").status());
+  RETURN_IF_ERROR(run_command(fmt::format("SET lock_timeout = {}", to_milliseconds(timeout))).status());
+  RETURN_IF_ERROR(run_command(std::string(kNoTimeoutsQuery)).status());
   ASSIGN_OR_RETURN(const QueryResult result,
                    run_command(fmt::format("CREATE_REPLICATION_SLOT {} LOGICAL pgoutput EXPORT_SNAPSHOT",
                                            name_and_options)));
@@ -140,14 +141,18 @@ Status ImportStream::create_subscription(const std::string& table_versions, bool
   return run_query(tenant_url, fmt::format("ALTER SUBSCRIPTION {} ENABLE", kImportSubscription)).status();
 }
 
-Status ImportStream::check_subscribed_tables() const {
+StatusOr<std::string> ImportStream::list_unsubscribed_tables(std::string_view condition) const {
   ASSIGN_OR_RETURN(const std::string table_names, list_published_tables(*this));
-  ASSIGN_OR_RETURN(
-      const std::string missing_tables,
-      run_query(tenant_url,
-                "SELECT string_agg(name, ', ') FROM unnest($1::text[]) AS name WHERE NOT EXISTS ("
-                "SELECT FROM pg_subscription_rel WHERE srrelid = to_regclass(name) AND srsubstate = 'r')",
-                {table_names}));
+  return run_query(
+      tenant_url,
+      fmt::format("SELECT string_agg(name, ', ') FROM unnest($1::text[]) AS name WHERE NOT EXISTS ("
+                  "SELECT FROM pg_subscription_rel WHERE srrelid = to_regclass(name) AND {})",
+                  condition),
+      {table_names});
+}
+
+Status ImportStream::check_subscribed_tables() const {
+  ASSIGN_OR_RETURN(const std::string missing_tables, list_unsubscribed_tables(kIsTableReady));
   if (missing_tables.empty()) return OkStatus();
   return make_error(StatusCode::kFailedPrecondition,
                     "the tenant does not follow {}: create the tables that it lacks, and run ALTER "

@@ -29,6 +29,8 @@ inline constexpr std::string_view kFollowedTables = R"(
 /// A condition on a row of pg_class.
 inline constexpr std::string_view kIsNoExtensionMember =
     "oid NOT IN (SELECT objid FROM pg_depend WHERE (classid, deptype) = ('pg_class'::regclass, 'e'))";
+/// A condition on a row of pg_subscription_rel.
+inline constexpr std::string_view kIsTableReady = "srsubstate = 'r'";
 
 inline std::string make_import_slot_name(TimelineId timeline) {
   return fmt::format("{}_{}", kImportSubscription, timeline);
@@ -74,6 +76,9 @@ struct ImportStream {
   /// The tenant has the contents of that snapshot. `table_versions` is from read_table_versions.
   [[nodiscard]] Status create_subscription(const std::string& table_versions, bool is_default_role_limited,
                                            const RoleMap& role_map) const;
+  /// Returns the published tables without a row of pg_subscription_rel that meets the SQL `condition`,
+  /// separated by commas.
+  [[nodiscard]] StatusOr<std::string> list_unsubscribed_tables(std::string_view condition) const;
   /// Fails if the subscription lacks a published table, such as one that was created after the slot.
   [[nodiscard]] Status check_subscribed_tables() const;
   [[nodiscard]] std::string get_reverse_slot_name() const { return slot_name + "_reverse"; }

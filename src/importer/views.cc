@@ -1,6 +1,6 @@
 #include "importer/views.h"
 
-#include <absl/strings/match.h>
+#include <regex>
 
 #include "importer/extensions.h"
 #include "importer/stream.h"
@@ -144,7 +144,11 @@ Status try_refresh_without_rows(const SourceDatabase& source_database, const std
   ASSIGN_OR_RETURN(const std::string view_names, read_populated_views(source_database));
   Status status = refresh_materialized_views(tenant_url, settings, view_names);
   if (!absl::IsInvalidArgument(status)) return status;
-  if (absl::StrContains(status.message(), "does not exist")) {
+  // A function can raise a similar error of its own for a missing row.
+  if (std::regex_search(
+          std::string(status.message()),
+          std::regex(R"(: ((relation|type|collation|text search \w+) ".*|function .*\)|operator) )"
+                     "does not exist"))) {
     return add_context(
         status,
         "since PostgreSQL 17, the functions of a materialized view need qualified names or SET search_path");

@@ -4,6 +4,7 @@
 
 #include "common/crypto.h"
 #include "importer/checksums.h"
+#include "importer/write_guards.h"
 
 namespace baton::importer {
 namespace {
@@ -186,6 +187,13 @@ Status WriteBlock::check_no_open_transactions() const {
   if (prepared_names.empty()) return OkStatus();
   return make_error(StatusCode::kFailedPrecondition, "the closed database has prepared transactions: {}",
                     prepared_names);
+}
+
+Status WriteBlock::exclude_superusers(TimePoint deadline) const {
+  RETURN_IF_ERROR(check_no_open_transactions());
+  if (!is_superuser_) return OkStatus();
+  return add_context(add_write_guards(source_database_, deadline),
+                     "cannot guard the tables against superusers");
 }
 
 Status WriteBlock::commit(std::string_view slot_name) const {

@@ -25,8 +25,9 @@ class WriteBlock {
   /// Closes the database to ordinary roles, makes it read-only by default and ends its sessions and
   /// background workers, including those that are starting.
   [[nodiscard]] Status begin(TimePoint deadline) const;
-  /// Fails if a process that the block has not ended or kept out stays in a transaction, or has prepared one.
-  [[nodiscard]] Status check_no_open_transactions() const;
+  /// Fails if a process that the block has not ended or kept out stays in a transaction. If --from names a
+  /// superuser, no session can write to a table afterwards.
+  [[nodiscard]] Status exclude_superusers(TimePoint deadline) const;
   /// Fails unless the block has lasted since `begin`. Afterwards no cutover undoes it. `slot_name` identifies
   /// the tenant, and stays in the parameter baton_import.slot.
   [[nodiscard]] Status commit(std::string_view slot_name) const;
@@ -42,6 +43,8 @@ class WriteBlock {
 
   [[nodiscard]] Status wait_for_starting_sessions(TimePoint deadline) const;
   [[nodiscard]] Status end_sessions(TimePoint deadline) const;
+  /// Fails if a process that the block has not ended or kept out stays in a transaction, or has prepared one.
+  [[nodiscard]] Status check_no_open_transactions() const;
   [[nodiscard]] Status undo_in_database(const std::string& database_name) const;
   /// Runs PL/pgSQL `statements` that can use the record `state`.
   [[nodiscard]] Status run_with_state(std::string_view statements) const;

@@ -167,3 +167,43 @@ def test_connection_limit_alone_ends_no_session_at_a_swap(shared_cluster):
         shared_cluster.swap("limited")
 
         assert connection.execute("SELECT 1").fetchall() == [(1,)]
+
+
+@pytest.mark.parametrize("is_back", [False, True])
+def test_closed_database_refuses_the_writes_of_a_superuser_until_it_is_reopened(shared_cluster, is_back):
+    with start_source(shared_cluster, is_version_15=True) as depot:
+        execute_on(depot.url, "CREATE TABLE scan (id int PRIMARY KEY) PARTITION BY LIST (id)")
+        execute_on(depot.url, "CREATE TABLE old_scan PARTITION OF scan DEFAULT")
+        options, closed_url, other_url = prepare_direction(depot, is_back)
+        lines = depot.run("cutover", *options or ["--reverse"]).splitlines()
+
+        for statement in (
+            INSERT_PARCEL,
+            "UPDATE old_scan SET id = 2",
+            "DELETE FROM scan",
+            "TRUNCATE scan",
+            "MERGE INTO parcel USING (SELECT) AS one_row ON false WHEN NOT MATCHED THEN INSERT DEFAULT VALUES",
+        ):
+            with pytest.raises(psycopg.errors.ReadOnlySqlTransaction, match="a cutover has closed the database"):
+                execute_on(closed_url, f"BEGIN READ WRITE; {statement}; COMMIT")
+        execute_on(other_url, "TRUNCATE parcel; INSERT INTO scan VALUES (1)")
+        if is_back:
+            assert execute_on(other_url, "SELECT tgname FROM pg_trigger") == []
+        else:
+            wait_until(lambda: execute_on(closed_url, "TABLE scan") == [(1,)], "the reverse subscription")
+        execute_on(closed_url, next(line for line in lines if "READ WRITE" in line))
+        execute_on(closed_url, INSERT_PARCEL)
+
+
+def test_import_of_a_reopened_source_omits_its_write_guards(shared_cluster):
+    with start_source(shared_cluster) as depot:
+        prepare_direction(depot, is_back=False)
+        execute_on(depot.url, next(line for line in depot.run("cutover").splitlines() if "READ WRITE" in line))
+        shared_cluster.run("tenant", "delete", "depot", "--purge")
+        depot.run("import", "--follow", "--map-role=postgres=app")
+
+        query = "SELECT tgname FROM pg_trigger UNION SELECT nspname FROM pg_namespace WHERE nspname ~ '^baton_'"
+        assert execute_on(depot.get_tenant_url(), query) == []
+        assert "has all data" in depot.run("cutover")
+        with pytest.raises(psycopg.errors.ReadOnlySqlTransaction):
+            execute_on(depot.url, f"BEGIN READ WRITE; {INSERT_PARCEL}; COMMIT")

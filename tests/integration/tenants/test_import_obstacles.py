@@ -86,6 +86,22 @@ def test_check_finds_what_only_a_restore_shows(shared_cluster, schema, expected_
 
         assert expected_text in depot.get_refusal("import", "--check")
         assert "depot" not in shared_cluster.run("tenant", "list").stdout
+        message = depot.get_refusal("import")
+        assert expected_text in message and "into tenant depot" not in message
+
+
+def test_trial_accepts_a_function_that_raises_for_a_missing_row(shared_cluster):
+    with start_source(shared_cluster, is_version_15=True) as depot:
+        execute_on(
+            depot.url,
+            """CREATE TABLE rate AS SELECT 7 AS id;
+               CREATE FUNCTION get_rate() RETURNS int LANGUAGE plpgsql AS $$ BEGIN
+                 IF NOT EXISTS (TABLE public.rate) THEN RAISE 'the rate does not exist'; END IF; RETURN 7; END $$;
+               CREATE MATERIALIZED VIEW tax AS SELECT get_rate()""",
+        )
+
+        assert "trying the schema" in depot.run("import")
+        assert execute_on(depot.get_tenant_url(), "TABLE tax") == [(7,)]
 
 
 def test_check_accepts_views_that_need_rows(shared_cluster):

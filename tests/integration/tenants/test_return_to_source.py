@@ -136,3 +136,41 @@ def test_return_accepts_an_object_of_the_default_role(shared_cluster):
             execute_on(url, "CREATE VIEW rate AS SELECT 1; GRANT SELECT ON rate TO PUBLIC")
 
         assert "has all data" in depot.run("cutover", "--back")
+
+
+def test_return_accepts_the_default_privileges_of_the_default_role(shared_cluster):
+    migration = """
+        CREATE SCHEMA report; ALTER DEFAULT PRIVILEGES IN SCHEMA report GRANT SELECT ON TABLES TO clerk;
+        ALTER DEFAULT PRIVILEGES IN SCHEMA public GRANT INSERT ON TABLES TO clerk;
+        ALTER DEFAULT PRIVILEGES REVOKE EXECUTE ON FUNCTIONS FROM PUBLIC"""
+    other_grant = "ALTER DEFAULT PRIVILEGES IN SCHEMA report GRANT DELETE ON TABLES TO clerk"
+    with start_source(shared_cluster) as depot:
+        execute_on(depot.url, "CREATE ROLE clerk")
+        execute_on(depot.url, "ALTER DEFAULT PRIVILEGES IN SCHEMA public GRANT SELECT ON TABLES TO clerk")
+        depot.run("import", "--follow")
+        depot.cut_over_and_reopen_source()
+        execute_on(shared_cluster.get_url("depot"), migration)
+        execute_on(depot.url, f"{migration}; {other_grant}")
+
+        differences = depot.get_refusal("cutover", "--back").split("in both:\n")[1].splitlines()
+        assert len(differences) == 1 and "only the source has GRANT DELETE" in differences[0]
+        execute_on(shared_cluster.get_url("depot"), other_grant)
+        assert "has all data" in depot.run("cutover", "--back")
+
+
+def test_printed_steps_copy_a_new_table_back(shared_cluster):
+    table = "CREATE TABLE route (id int PRIMARY KEY); ALTER TABLE route ENABLE ROW LEVEL SECURITY"
+    with start_source(shared_cluster, is_version_15=True) as depot:
+        depot.run("import", "--follow")
+        depot.cut_over_and_reopen_source()
+        execute_on(depot.get_tenant_url(), f"{table}; INSERT INTO route VALUES (1)")
+        assert "lacks the rows of route" in depot.get_refusal("cutover", "--back").replace("public.", "")
+        [(name,)] = execute_on(depot.get_tenant_url(), "SELECT pubname FROM pg_publication")
+        execute_on(depot.url, table)
+        execute_on(depot.get_tenant_url(), f"ALTER PUBLICATION {name} ADD TABLE route")
+
+        message = depot.get_refusal("cutover", "--back")
+        assert f"ALTER SUBSCRIPTION {name} REFRESH PUBLICATION" in message and "stopping writes" not in message
+        execute_on(depot.url, f"ALTER SUBSCRIPTION {name} REFRESH PUBLICATION")
+        assert "has all data" in depot.run("cutover", "--back", "--timeout=120s")
+        assert execute_on(depot.url, "TABLE route") == [(1,)]
