@@ -65,6 +65,8 @@ def test_every_driver_skips_dead_proxy(new_cluster, fault):
             assert run_client().stdout == "main\n"
             durations[client] = time.monotonic() - start_time
     assert max(durations.values()) < MAX_CONNECT_SECONDS, durations
+    # JDBC's time omits the warm-up of its JVM.
+    assert durations["jdbc"] < MAX_CONNECT_SECONDS - 1, durations
 
 
 @needs_namespaces
