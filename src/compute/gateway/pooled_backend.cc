@@ -64,7 +64,7 @@ IndexQueue& get_run_queue() { return shared_state.pools[own_backend->pool_index]
 /// This consumes the cancel, so it fails no later statement even if this one catches it.
 bool raise_pending_cancel(SessionSlot& session) {
   uint64_t input_bytes = session.canceled_input_bytes;
-  if (session.task != SessionTask::kServe || cancelable_offset >= input_bytes ||
+  if (cancelable_offset >= input_bytes || !can_cancel_current_request(session) ||
       !session.canceled_input_bytes.compare_exchange_strong(input_bytes, 0)) {
     return false;
   }

@@ -379,5 +379,18 @@ TEST_F(SchedulerTest, IdlePoolShrinksToOneBackendAndNeedsNoTimer) {
   EXPECT_EQ(commands[1], Command::kExit);
 }
 
+TEST(SessionSlotTest, CancelWithARequestNumberSparesOtherRequests) {
+  const auto slot = std::make_unique<SessionSlot>();
+  slot->task = SessionTask::kServe;
+  slot->request_number = slot->canceled_request_number = 7;
+  EXPECT_TRUE(can_cancel_current_request(*slot));
+  slot->request_number = 8;
+  EXPECT_FALSE(can_cancel_current_request(*slot));
+  slot->canceled_request_number = kNoRequest;
+  EXPECT_TRUE(can_cancel_current_request(*slot));
+  slot->task = SessionTask::kOpen;
+  EXPECT_FALSE(can_cancel_current_request(*slot));
+}
+
 }  // namespace
 }  // namespace baton::compute::gateway

@@ -90,12 +90,14 @@ Status SessionTable::handle_message(Origin origin, const link::Message& message)
       slot.received_input_bytes += message.body.size();
       append_input(session, message.body);
       break;
-    case MessageType::kCancel:
-      // The body's request may have finished while its reply is held, so the cancel is not limited to it.
-      RETURN_IF_ERROR(link::parse_number(message.body).status());
-      cancel_request(session);
+    case MessageType::kCancel: {
+      ASSIGN_OR_RETURN(const uint64_t request_number, link::parse_number(message.body));
+      // That request may have finished while its reply is held. But an unordered cancel can follow later
+      // input.
+      cancel_request(session, session.has_ordered_cancels ? kNoRequest : request_number);
       interrupt_backend(session);
       break;
+    }
     case MessageType::kCredit: {
       ASSIGN_OR_RETURN(const uint64_t credit_bytes, link::parse_number(message.body));
       slot.send_limit_bytes += credit_bytes;
@@ -146,6 +148,7 @@ Status SessionTable::open_session(Origin origin, const link::Message& message) {
                                  session::view_entries(request.state_entries()), pool_key.role_oid,
                                  pool_key.database_oid);
   sessions_by_key_[session->key] = session;
+  session->has_ordered_cancels = request.has_ordered_cancels();
   if (request.backend_timeout_ms() != 0) session->backend_timeout = request.backend_timeout_ms() * 1ms;
   SessionSlot& slot = shared_state.sessions[session->index];
   slot.request_number = request.next_request_number();
@@ -286,8 +289,9 @@ void SessionTable::resume_pinned_session(Session& session) {
 }
 
 /// As in PostgreSQL, a cancel request does not affect what the client sends later.
-void SessionTable::cancel_request(Session& session) {
+void SessionTable::cancel_request(Session& session, uint64_t request_number) {
   SessionSlot& slot = shared_state.sessions[session.index];
+  slot.canceled_request_number = request_number;
   slot.canceled_input_bytes = slot.received_input_bytes.load();
   cancel_queued_request(session);
 }
@@ -295,7 +299,7 @@ void SessionTable::cancel_request(Session& session) {
 void SessionTable::cancel_queued_request(Session& session) {
   if (session.phase != Phase::kQueued || !scheduler_.withdraw_session(session.index)) return;
   SessionSlot& slot = shared_state.sessions[session.index];
-  if (slot.task != SessionTask::kServe || slot.canceled_input_bytes <= slot.consumed_input_bytes) return;
+  if (!can_cancel_current_request(slot) || slot.canceled_input_bytes <= slot.consumed_input_bytes) return;
   std::string input(slot.input.get_size(), '\0');
   slot.input.peek_bytes(input);
   const std::optional<size_t> request_bytes = find_cancelable_request_size(input);
@@ -363,7 +367,7 @@ void SessionTable::signal_session(uint64_t session_key, int signal_number) {
       session.phase = Phase::kIdle;
     }
   } else if (session.phase == Phase::kQueued || slot.is_in_request) {
-    cancel_request(session);
+    cancel_request(session, slot.request_number);
   }
   interrupt_backend(session);
   schedule_session(session);

@@ -70,6 +70,8 @@ class SessionTable final : Scheduler::Host {
     bool is_login = false;
     /// What its backend is owed when the gateway learns which one has claimed it.
     bool is_interrupt_pending = false;
+    /// From OpenSession.
+    bool has_ordered_cancels = false;
     bool is_wakeup_pending = false;
     /// Once it is idle, it has sent every notification that committed before the end of this pause.
     bool is_notification_flush_started = false;
@@ -113,7 +115,8 @@ class SessionTable final : Scheduler::Host {
   /// Makes a backend look at the session's input, or destroys a session that has ended.
   void schedule_session(Session& session);
   void resume_pinned_session(Session& session);
-  void cancel_request(Session& session);
+  /// `request_number` becomes SessionSlot::canceled_request_number.
+  void cancel_request(Session& session, uint64_t request_number);
   /// Answers a canceled request that no backend has claimed. schedule_session() must follow.
   void cancel_queued_request(Session& session);
   void skip_canceled_request(Session& session);

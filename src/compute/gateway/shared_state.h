@@ -56,6 +56,8 @@ struct alignas(kCacheLineBytes) SessionSlot {
   std::atomic<bool> is_closed;
   /// The session must end at once.
   std::atomic<bool> is_terminated;
+  /// The request to which the pending cancel is limited, or kNoRequest if it has no such limit.
+  std::atomic<uint64_t> canceled_request_number;
   /// The request whose lock wait must fail with 40P01, or kNoRequest.
   std::atomic<uint64_t> deadlocked_request_number;
   /// The client may never get the replies from this request on. kNoRequest while it is connected.
@@ -80,6 +82,13 @@ struct alignas(kCacheLineBytes) SessionSlot {
   std::array<char, kMaxShownReplyBytes> shown_reply;
 };
 inline constexpr uint64_t kNoRequest = UINT64_MAX;
+
+/// Returns whether `slot.canceled_request_number` lets a pending cancel interrupt the current request.
+inline bool can_cancel_current_request(const SessionSlot& slot) {
+  const uint64_t request_number = slot.canceled_request_number;
+  return slot.task == SessionTask::kServe &&
+         (request_number == kNoRequest || request_number == slot.request_number);
+}
 
 /// A PostgreSQL identifier with its terminator.
 using Name = std::array<char, 64>;

@@ -99,11 +99,14 @@ std::optional<std::string_view> encode_state_changes() {
         is_within_limit &= wal::append_state_change(key, value, state_changes);
       });
   if (!is_complete || !is_within_limit) return std::nullopt;
-  session::peek_literal_records([](std::string_view key, std::optional<std::string_view> value) {
+  // Optional entries must not hide the changes from a proxy of 0.2.0, which cannot read long ones.
+  const size_t limit_bytes = state_changes.size() > wal::RequestRecord::kMaxFieldBytes
+                                 ? wal::RequestRecord::kMaxStateChangeBytes
+                                 : wal::RequestRecord::kMaxFieldBytes;
+  session::peek_literal_records([&](std::string_view key, std::optional<std::string_view> value) {
     // This leaves room for both sizes, and for the entry of describe_continuation.
     constexpr size_t kReservedBytes = 16;
-    if (state_changes.size() + key.size() + value.value_or("").size() + kReservedBytes <=
-        wal::RequestRecord::kMaxFieldBytes)
+    if (state_changes.size() + key.size() + value.value_or("").size() + kReservedBytes <= limit_bytes)
       wal::append_state_change(key, value, state_changes);
   });
   return state_changes;
@@ -127,8 +130,11 @@ bool describe_continuation(wal::RequestRecord& record) {
   const bool is_appended =
       is_chained ? wal::append_state_change(kTransactionModeKey, view_bytes(mode), state_changes)
                  : wal::append_state_change(kUnfinishedRequestKey, std::nullopt, state_changes);
-  record.state_changes = is_appended ? std::optional<std::string_view>(state_changes) : std::nullopt;
-  return is_appended;
+  // A proxy of 0.2.0 would miss this entry among long changes, and treat the reply as that of a finished
+  // request.
+  const bool is_readable = is_appended && state_changes.size() <= wal::RequestRecord::kMaxFieldBytes;
+  record.state_changes = is_readable ? std::optional<std::string_view>(state_changes) : std::nullopt;
+  return is_readable;
 }
 
 void watch_transaction(XactEvent event, void* /*argument*/) {

@@ -194,6 +194,7 @@ void ClientConnection::send_open(uint64_t next_request_number, const PortableSta
   request.set_role_oid(identity_.role_oid);
   request.set_database_oid(identity_.database_oid);
   request.set_next_request_number(next_request_number);
+  request.set_has_ordered_cancels(true);
   request.set_shown_reply(std::string(session_.get_shown_reply()));
   request.set_shown_request_number(session_.get_shown_request_number());
   request.set_backend_timeout_ms(to_milliseconds(identity_.wait_limit + kBackendTimeoutMargin));

@@ -203,6 +203,11 @@ void ClientSession::send_requests() {
     // The compute applies the cancel to the input that precedes it on the link.
     send_input(std::min(limit_offset, cancel_offset_));
     output_.send_cancel(request_number_);
+    cancel_exempt_offset_ = 0;
+    for (const HeldChunk& chunk : held_chunks_) {
+      if (chunk.consumed_input_bytes)
+        cancel_exempt_offset_ = input_base_offset_ + *chunk.consumed_input_bytes;
+    }
   }
   send_input(limit_offset);
 }

@@ -294,6 +294,8 @@ class ClientSession {
   /// While a cancel is pending: the end of the input that preceded it.
   uint64_t cancel_offset_ = 0;
   bool is_cancel_sent_ = false;
+  /// The end of the requests whose replies had arrived when the cancel was sent.
+  uint64_t cancel_exempt_offset_ = 0;
   /// The open transaction was rolled back, and the client has not yet been told.
   bool has_unreported_rollback_ = false;
   /// The open transaction has failed only because of a swap, and the client has been told.

@@ -152,6 +152,8 @@ bool ClientSession::forward_logged_reply(const RequestOutcome& record) {
   forward_messages(reply.substr(partial_reply_bytes_));
   for (const StateChange& change : record.state_changes) state_.add_change(change);
   if (record.has_lost_state) portability_ = Portability::kNotPortable;
+  // This request has committed, and nothing shows that the lost compute has read a pending cancel.
+  is_cancel_sent_ = false;
   record.is_unfinished ? resume_after_commit() : finish_request(request.end_offset);
   return !record.is_unfinished;
 }

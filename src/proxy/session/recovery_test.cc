@@ -666,6 +666,35 @@ TEST_F(RecoveryTest, CaughtCancellationIsNotRepeatedForTheNextRequest) {
   EXPECT_TRUE(cancelled_indexes_.empty());
 }
 
+TEST_F(RecoveryTest, CancellationIsRepeatedBehindALoggedReply) {
+  send_request("Q:write Q:sleep");
+  session_.handle_cancel_request();
+  crash_compute({{0, make_commit("C Z:I")}});
+  EXPECT_EQ(move_session(), "Q:sleep");
+  EXPECT_THAT(cancelled_indexes_, ElementsAre(0));
+}
+
+TEST_F(RecoveryTest, CancellationIsRepeatedBehindAReplyThatPrecededIt) {
+  send_request("Q:read Q:sleep");
+  send_reply("C Z:I");
+  session_.handle_cancel_request();
+  confirm_tickets();
+  EXPECT_EQ(read_client(), "C Z:I");
+  EXPECT_THAT(cancelled_indexes_, ElementsAre(0));
+  crash_compute();
+  EXPECT_EQ(move_session(), "Q:sleep");
+  EXPECT_THAT(cancelled_indexes_, ElementsAre(0));
+}
+
+TEST_F(RecoveryTest, CancellationBehindALoggedReplySparesALaterRequest) {
+  send_request("Q:write");
+  session_.handle_cancel_request();
+  send_request("Q:sleep");
+  crash_compute({{0, make_commit("C Z:I")}});
+  EXPECT_EQ(move_session(), "Q:sleep");
+  EXPECT_TRUE(cancelled_indexes_.empty());
+}
+
 TEST_F(RecoveryTest, CancellationDoesNotPassToALaterRequest) {
   send_request("Q:begin");
   session_.handle_cancel_request();

@@ -344,8 +344,9 @@ void ClientSession::finish_request(uint64_t consumed_offset) {
     // A sent cancel may have interrupted this request, even without an error. If not, the compute itself
     // applies it to the next one.
     const RequestQueue::Request* next_request = requests_.find_current_request();
+    const bool may_be_consumed = is_cancel_sent_ && consumed_offset > cancel_exempt_offset_;
     is_cancel_pending_ &=
-        !is_cancel_sent_ && next_request != nullptr && next_request->start_offset < cancel_offset_;
+        !may_be_consumed && next_request != nullptr && next_request->start_offset < cancel_offset_;
   }
   if (!view_.is_repeating()) state_.discard_saved_changes();
   if (view_.is_in_transaction() && view_.is_repeatable()) return;

@@ -82,20 +82,42 @@ def test_messages_behind_a_commit_run_once_on_the_successor(cluster):
         assert client.query("SELECT name FROM pg_prepared_statements") == []
 
 
-def test_function_keeps_the_literal_that_a_request_with_a_lost_reply_has_converted(cluster):
+def encode_large_preparation(size_bytes):
+    # The request itself must be short, because the link drops the TCP acknowledgements too.
+    block = f"DO $$ BEGIN EXECUTE format('PREPARE large AS SELECT length(%L)', repeat('x', {size_bytes})); END $$"
+    return encode_statement(block)
+
+
+@pytest.mark.parametrize("size_bytes", [0, 5_000])
+def test_function_keeps_the_literal_that_a_request_with_a_lost_reply_has_converted(cluster, size_bytes):
     start = """CREATE FUNCTION get_day() RETURNS int LANGUAGE plpgsql
                  AS $$ BEGIN RETURN extract(day FROM date '01/02/2003'); END $$"""
     request = encode_query("INSERT INTO item VALUES (get_day()) RETURNING id")
-    with lose_replies(cluster, "literal", start, request, 1) as client:
+    if size_bytes > 0:
+        insertion = encode_statement("INSERT INTO item VALUES (get_day()) RETURNING id")
+        request = encode_large_preparation(size_bytes) + insertion + SYNC
+    with lose_replies(cluster, f"literal_{size_bytes}", start, request, 1) as client:
         assert client.query(b"") == [("2",)]
         assert client.query("SET DateStyle = DMY; SELECT get_day()") == [("2",)]
 
 
 @pytest.mark.parametrize("size_bytes", [5_000, 300_000])
 def test_session_keeps_a_large_statement_that_a_request_with_a_lost_reply_has_prepared(cluster, size_bytes):
-    # The request itself must be short, because the link drops the TCP acknowledgements too.
-    block = f"DO $$ BEGIN EXECUTE format('PREPARE large AS SELECT length(%L)', repeat('x', {size_bytes})); END $$"
-    request = encode_statement(block) + INSERTION
+    request = encode_large_preparation(size_bytes) + INSERTION
     with lose_replies(cluster, f"large_{size_bytes}", "SELECT", request, 1) as client:
         assert client.query(b"") == [("1",)]
         assert client.query("EXECUTE large") == [(str(size_bytes),)]
+
+
+@pytest.mark.parametrize(
+    "name, statements",
+    [
+        ("unfinished", ["COMMIT", "INSERT INTO item SELECT 2 FROM pg_sleep((baton.get_term() = 1)::int * 600)"]),
+        ("chained", ["COMMIT AND CHAIN"]),
+    ],
+)
+def test_record_with_long_changes_has_no_reply_if_its_request_continues(cluster, name, statements):
+    """A proxy of 0.2.0 cannot read long changes, so it would treat a logged reply as that of a finished request."""
+    request = encode_large_preparation(5_000) + b"".join(map(encode_statement, statements)) + SYNC
+    with lose_replies(cluster, f"long_{name}", "BEGIN; INSERT INTO item VALUES (1)", request, 1) as client:
+        assert client.read_message()[:3] == ("E", "FATAL", "08007")
