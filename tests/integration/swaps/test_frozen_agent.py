@@ -11,7 +11,7 @@ import psutil
 import psycopg
 import pytest
 
-from support.processes import find_processes, send_signal
+from support.processes import find_processes, list_process_tree, send_signal
 from support.waiting import wait_until
 
 RECOVERY_LIMIT_SECONDS = 10
@@ -44,7 +44,7 @@ def test_agent_freezes_before_it_has_published_a_started_compute(cluster):
     def find_starting_agent():
         for agent in agents:
             with contextlib.suppress(psutil.NoSuchProcess):
-                titles = [" ".join(process.cmdline()) for process in agent.children(recursive=True)]
+                titles = [" ".join(process.cmdline()) for process in list_process_tree(agent.pid)]
                 if any(re.search(f"{name} primary.*baton proposer", title) for title in titles):
                     return agent
 
