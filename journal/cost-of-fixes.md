@@ -68,3 +68,19 @@ The cold statements ran as in `./baton bench storage.access_paths`, with 1 ms of
 A cold `INSERT` with a computed key takes 14 times as long, because [its rows are no longer computed ahead](bugs/rows-computed-ahead.md). The benchmark's own `INSERT`
 now reads stored keys, so it does not show this. The ORM case was slower in each pair, by 1 to 10%, but its ranges overlap. The likely cause is that
 [every Bind plans its statement](bugs/reused-unnamed-plans.md). No fix was measured alone, and neither were three zones, failures or many tenants.
+
+# What the narrower ingest windows cost
+
+This compares 0123a43d with a1e65263, in three alternating runs on an otherwise idle 32-core virtual machine. Each load is one `INSERT ... SELECT` through a proxy into
+a new table without indexes, with `shared_buffers=256MB`, on the cluster of `storage.access_paths`. A run's figure is the median of three executions. The saturated case ran as above.
+
+| Measure | 0123a43d | a1e65263 |
+| --- | --- | --- |
+| 400,000 rows of 1 kB, s | 2.24 (2.11–2.31) | 2.70 (2.65–2.78) |
+| The same with 1 ms added to the packets of agents and page servers, s | 3.02 (2.71–3.26) | 3.85 (3.64–3.93) |
+| 2 million narrow rows, s | 1.09 (0.99–1.19) | 1.28 (1.24–1.34) |
+| Saturated, 512 clients, transactions/s | 123,827 (122,104–143,076) | 127,793 (126,315–138,454) |
+| Its write p99, ms | 15.1 (13.9–15.7) | 15.3 (13.4–15.4) |
+
+The loads take 17 to 27% longer. The likely cause is the [narrower windows](bugs/sudden-pageserver-slowdown-delayed-swap.md), which were not measured alone.
+A load's time ends at its commit, and so omits a backlog that 0123a43d allows to be 18 MiB larger. Longer delays were not measured.

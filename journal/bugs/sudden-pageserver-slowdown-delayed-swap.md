@@ -26,7 +26,8 @@ then, as before.
 ## Cost
 
 A load is limited to 6 MiB per feedback delay. With a load average of 90 on 32 cores, in three alternating runs, 400 MB of wide rows took 4.1 to 4.9 s
-instead of 1.7 to 3.7 s, and 2 million narrow rows 3.4 to 5.7 s instead of 3.7 to 5.7 s. It was not measured on a quiet machine. Small writers notice
+instead of 1.7 to 3.7 s, and 2 million narrow rows 3.4 to 5.7 s instead of 3.7 to 5.7 s. On an idle machine,
+loads take [17 to 27% longer](../cost-of-fixes.md#what-the-narrower-ingest-windows-cost). Small writers notice
 a shorter stall of both page servers: about 0.15 s at 40 MB/s, and 1 s at 8 MB/s.
 
 ## Test
