@@ -15,12 +15,17 @@ constexpr Duration kStartRetryDelay = 100ms;
 constexpr Duration kProbeTimeout = 500ms;
 /// Longer than the keepers' silence timeout, so that the agents handle crashes and freezes themselves.
 constexpr Duration kUnreachableTimeout = 4s;
+/// A firewall's ICMP error also reads as a refusal, but is rate-limited: Linux sends bursts of at most 6.
+constexpr int kRequiredRefusalCount = 16;
 
 /// Returns whether packets pass to and from the port, whether or not a process listens there.
 Task<bool> is_port_reachable(std::string address) {
-  const auto socket = co_await rpc::connect_socket(std::move(address), kProbeTimeout);
-  co_return socket.ok() ||
-      absl::EndsWith(socket.status().message(), make_error_code(asio::error::connection_refused).message());
+  const std::string refusal_message = make_error_code(asio::error::connection_refused).message();
+  for (int refusal_count = 0; refusal_count < kRequiredRefusalCount; ++refusal_count) {
+    const auto socket = co_await rpc::connect_socket(address, kProbeTimeout);
+    if (!absl::EndsWith(socket.status().message(), refusal_message)) co_return socket.ok();
+  }
+  co_return true;
 }
 
 }  // namespace

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 
 #include <algorithm>
 #include <optional>
@@ -44,14 +45,17 @@ class SwapLimiter {
     return candidate_ids;
   }
   void record_writer(const std::string& agent_id, uint64_t term) { last_terms_[agent_id] = term; }
-  /// The network to an agent without the primary works again.
+  /// The network to an agent without the primary seems to work again. A firewall can cause that impression,
+  /// so it counts only once until a compute on that agent responds.
   void record_recovery(const std::string& agent_id) {
+    if (!unconfirmed_agent_ids_.insert(agent_id).second) return;
     unreachable_terms_.erase(agent_id);
     last_terms_.erase(agent_id);
   }
   /// `agent_id` may be empty.
   void record_response(std::string_view agent_id) {
     unreachable_terms_.erase(std::string(agent_id));
+    unconfirmed_agent_ids_.erase(std::string(agent_id));
     if (request_ && request_->agent_id == agent_id) request_.reset();
     interval_ = kMinInterval;
   }
@@ -88,6 +92,8 @@ class SwapLimiter {
   absl::flat_hash_map<std::string, uint64_t> unreachable_terms_;
   /// By agent id.
   absl::flat_hash_map<std::string, uint64_t> last_terms_;
+  /// The agents with a record_recovery since their last response.
+  absl::flat_hash_set<std::string> unconfirmed_agent_ids_;
   TimePoint last_swap_time_;
   Duration interval_ = kMinInterval;
 };

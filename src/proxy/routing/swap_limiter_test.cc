@@ -70,5 +70,22 @@ TEST(SwapLimiterTest, OnlyUntriedAndRecoveredAgentsAreExemptFromTheLimit) {
   EXPECT_EQ(report_unreachable(limiter, "a", 5, 17s), AgentIds({"b"}));
 }
 
+TEST(SwapLimiterTest, RecoveryCountsOnceUntilTheAgentResponds) {
+  SwapLimiter limiter;
+  report_unreachable(limiter, "a", 1, 0s);
+  report_unreachable(limiter, "b", 2, 4s);
+  report_unreachable(limiter, "c", 3, 8s);
+  EXPECT_EQ(report_unreachable(limiter, "a", 4, 12s), AgentIds());
+  limiter.record_recovery("b");
+  EXPECT_EQ(report_unreachable(limiter, "a", 4, 13s), AgentIds({"b"}));
+  report_unreachable(limiter, "b", 5, 17s);
+  EXPECT_EQ(report_unreachable(limiter, "a", 6, 21s), AgentIds());
+  limiter.record_recovery("b");
+  EXPECT_EQ(report_unreachable(limiter, "a", 6, 22s), AgentIds());
+  limiter.record_response("b");
+  limiter.record_recovery("b");
+  EXPECT_EQ(report_unreachable(limiter, "a", 6, 23s), AgentIds({"b"}));
+}
+
 }  // namespace
 }  // namespace baton::proxy

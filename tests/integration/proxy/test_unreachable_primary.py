@@ -2,6 +2,7 @@
 
 import contextlib
 import threading
+import time
 
 import psycopg
 
@@ -72,3 +73,27 @@ def test_primary_moves_to_an_agent_that_has_become_reachable():
             block_computes(cluster, ("proxy-1", tenant["primary"]["agent"]))
 
             wait_until(lambda: max(set(terms)) > term, "a query", timeout=RECOVERY_TIMEOUT_SECONDS)
+
+
+def test_rate_limited_icmp_errors_do_not_count_as_a_recovery():
+    with run_in_namespaces({"controller.balance": "false"}, agent=2) as cluster:
+        cluster.create_tenant(NAME)
+        with run_client(cluster, "proxy-1"):
+            term = cluster.get_tenant(NAME)["term"]
+            # Linux does not limit the ICMP errors of a loopback interface by itself.
+            deadline = time.monotonic() + RECOVERY_TIMEOUT_SECONDS
+            set_packet_rules(
+                *(
+                    f"ip saddr {cluster.hosts['proxy-1']} ip daddr {cluster.hosts[agent_id]} "
+                    f"tcp dport {COMPUTE_PORTS} {action}"
+                    for agent_id in ("agent-1", "agent-2")
+                    for action in ("limit rate 1/second burst 1 packets reject", "drop")
+                )
+            )
+
+            tenant = cluster.wait_for_primary(NAME, above_term=term + 1)
+
+            while time.monotonic() < deadline:
+                assert tenant["term"] == term + 2
+                time.sleep(0.5)
+                tenant = cluster.get_tenant(NAME)
