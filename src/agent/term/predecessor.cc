@@ -1,6 +1,5 @@
 #include "agent/term/predecessor.h"
 
-#include "agent/health/disk_growth.h"
 #include "agent/term/clean_stop.h"
 #include "agent/term/pageserver_client.h"
 #include "common/file.h"
@@ -73,23 +72,19 @@ Task<bool> request_waiver(rpc::Client* client, TimelineId timeline, proto::Confi
 }  // namespace
 
 Task<StatusOr<Term>> stop_predecessor(Context* context, catalog::TenantPtr tenant,
-                                      const consensus::SwapPolicy::Decision* decision) {
+                                      const consensus::SwapPolicy::Decision* decision,
+                                      DiskReservation* disk_reservation) {
   const TimelineId timeline(tenant->timeline());
   const Term term = decision->replaces_term;
   const consensus::DrainOptions& drain = decision->drain;
   TimePoint urgent_deadline = TimePoint::max();
   TimePoint retry_deadline = TimePoint::max();
-  uint64_t usable_disk_bytes = 0;
-  if (drain.timeout > consensus::kUrgentDrain.timeout) {
-    usable_disk_bytes = co_await run_blocking(context->node.blocking_executor, [context] {
-      return measure_usable_disk_bytes(context->computes_directory, context->min_free_disk_bytes);
-    });
-  }
+  if (drain.timeout > consensus::kUrgentDrain.timeout) co_await disk_reservation->increase_size();
   while (drain.timeout > 0s && Clock::now() < urgent_deadline) {
     if (drain == consensus::kUrgentDrain)
       urgent_deadline = std::min(urgent_deadline, Clock::now() + 3 * drain.timeout);
     const StatusOr<bool> is_complete =
-        co_await request_stop(context, timeline, term, drain, usable_disk_bytes);
+        co_await request_stop(context, timeline, term, drain, disk_reservation->get_size_bytes());
     if (is_complete.ok()) {
       if (*is_complete) break;
       continue;
@@ -99,6 +94,7 @@ Task<StatusOr<Term>> stop_predecessor(Context* context, catalog::TenantPtr tenan
     if (view == nullptr) co_return error;
     if (drain.timeout <= consensus::kUrgentDrain.timeout) break;
     if (has_term_ended(*view, term)) co_return Term();
+    if (absl::IsResourceExhausted(error) && co_await disk_reservation->increase_size()) continue;
     if (drain.is_optional || absl::IsDataLoss(error) || absl::IsResourceExhausted(error)) co_return error;
 
     if (retry_deadline == TimePoint::max()) {

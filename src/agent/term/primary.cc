@@ -135,8 +135,10 @@ Task<Status> Primary::start_term() {
     // Waiting for the old primary's transactions must not delay other starts.
     start_permit_.reset();
   }
-  CO_ASSIGN_OR_RETURN(parameters_.decision.replaces_term,
-                      co_await stop_predecessor(&context_, tenant_, &parameters_.decision));
+  DiskReservation disk_reservation(context_);
+  CO_ASSIGN_OR_RETURN(
+      parameters_.decision.replaces_term,
+      co_await stop_predecessor(&context_, tenant_, &parameters_.decision, &disk_reservation));
   if (end_cause_) co_return *end_cause_;
   if (parameters_.decision.is_planned) record_step("clean_stop");
   start_election();

@@ -11,6 +11,7 @@
 #include "compute/storage/page_digests.h"
 #include "compute/storage/unlogged_relations.h"
 #include "wal/startup/relation_filter.h"
+#include "wal/startup/saved_forks.h"
 // clang-format off
 #include "compute/storage/postgres_storage_api.h"
 // clang-format on
@@ -97,13 +98,7 @@ void measure_unlogged_relations(proto::ControlStatus& status) {
   for (const RelationFile& file : list_relation_files("_init"))
     total_bytes += find_main_fork_bytes(file).value_or(0);
   status.set_unlogged_bytes(total_bytes);
-  uint64_t remote_bytes = 0;
-  for (const auto& [key, block_count] : get_saved_block_counts()) {
-    if (wal::may_contain_relation(get_omitted_files().unlogged_filter(), key[2]) &&
-        !find_main_fork_bytes({key[0], key[1], key[2]}))
-      remote_bytes += uint64_t{block_count} * BLCKSZ;
-  }
-  status.set_remote_unlogged_bytes(remote_bytes);
+  status.set_remote_unlogged_bytes(wal::measure_pending_download_bytes("."));
   status.set_has_unlogged_relations(total_bytes > 0 || !get_saved_block_counts().empty());
 }
 

@@ -16,6 +16,7 @@
 #include "compute/storage/slru_segments.h"
 #include "compute/storage/spill_file.h"
 #include "compute/storage/storage_manager.h"
+#include "compute/storage/unlogged_relations.h"
 // clang-format off
 #include "compute/storage/postgres_storage_api.h"
 // clang-format on
@@ -75,6 +76,7 @@ void init_storage() {
   init_file_cache();
   init_spill_files();
   init_omitted_files();
+  if (!storage.is_replica) init_saved_fork_list();
   init_unlogged_creations();
   init_slru_segments();
   init_catalog_preload();

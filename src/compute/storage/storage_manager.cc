@@ -175,7 +175,10 @@ void unlink_fork(RelFileLocatorBackend locator, ForkNumber fork_number, bool is_
   if (is_temporary || access(path, F_OK) == 0) mdunlink(locator, fork_number, is_redo);
   pfree(path);
   if (is_temporary) return;
-  if (fork_number == MAIN_FORKNUM) remove_page_digests(fork);
+  if (fork_number == MAIN_FORKNUM) {
+    remove_page_digests(fork);
+    record_saved_relation_drop(fork);
+  }
   record_drop(fork, get_change_lsn());
   record_storage_reduction();
   remove_spilled_pages(fork, 0, InvalidBlockNumber, WARNING);

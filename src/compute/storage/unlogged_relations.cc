@@ -6,6 +6,7 @@
 #include "compute/storage/omitted_files.h"
 #include "compute/storage/page_digests.h"
 #include "wal/startup/relation_filter.h"
+#include "wal/startup/saved_forks.h"
 // clang-format off
 #include "compute/storage/postgres_storage_api.h"
 // clang-format on
@@ -17,6 +18,8 @@ extern "C" {
 
 namespace baton::compute {
 namespace {
+
+shmem_startup_hook_type previous_startup_hook = nullptr;
 
 ForkId get_init_fork(const ForkId& fork) { return make_fork_id(get_locator(fork), INIT_FORKNUM); }
 
@@ -48,6 +51,30 @@ void download_fork(const ForkId& source, uint32_t block_count, const ForkId& tar
   pfree(path);
 }
 
+std::string make_main_fork_path(const RelFileLocator& locator) {
+  char* buffer = relpathperm(locator, MAIN_FORKNUM);
+  std::string path = buffer;
+  pfree(buffer);
+  return path;
+}
+
+void record_fork_sizes(const wal::SavedForkSizes& sizes) {
+  if (const Status status = wal::record_saved_forks(".", sizes); !status.ok())
+    ereport(LOG,
+            errmsg("cannot record the sizes of saved unlogged relations: %s", status.ToString().c_str()));
+}
+
+void record_saved_relations() {
+  if (previous_startup_hook != nullptr) previous_startup_hook();
+  wal::SavedForkSizes sizes;
+  for (const auto& [key, block_count] : get_saved_block_counts()) {
+    // The filter omits the relations that earlier terms dropped.
+    if (wal::may_contain_relation(get_omitted_files().unlogged_filter(), key[2]))
+      sizes[make_main_fork_path({key[0], key[1], key[2]})] = uint64_t{block_count} * BLCKSZ;
+  }
+  record_fork_sizes(sizes);
+}
+
 }  // namespace
 
 bool is_inherited_unlogged_relation(const ForkId& fork) {
@@ -58,6 +85,15 @@ bool is_inherited_unlogged_relation(const ForkId& fork) {
 SavedBlockCounts& get_saved_block_counts() {
   static auto* const block_counts = new SavedBlockCounts();
   return *block_counts;
+}
+
+void init_saved_fork_list() {
+  previous_startup_hook = std::exchange(shmem_startup_hook, record_saved_relations);
+}
+
+void record_saved_relation_drop(const ForkId& fork) {
+  if (get_saved_block_counts().contains({fork.tablespace, fork.database, fork.relation}))
+    record_fork_sizes({{make_main_fork_path(get_locator(fork)), 0}});
 }
 
 void materialize_unlogged_relation(const ForkId& fork) {

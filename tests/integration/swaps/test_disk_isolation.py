@@ -3,6 +3,7 @@
 import contextlib
 import shutil
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import psycopg
 import pytest
@@ -135,6 +136,41 @@ def test_swap_to_a_disk_without_space_for_the_unlogged_tables_is_refused(cluster
         result = cluster.run("tenant", "swap", "writer", "--agent=agent-1", check=False)
     assert result.returncode != 0 and "the unlogged tables need 23 MiB" in result.stderr
     assert cluster.query("SELECT count(*) FROM stock", name="writer") == [(20000,)]
+
+
+def create_stock(cluster, name):
+    """Creates an unlogged table of 23 MiB on agent-2."""
+    cluster.run("tenant", "swap", name, "--agent=agent-2")
+    cluster.query("CREATE UNLOGGED TABLE stock AS SELECT repeat('x', 1000) FROM generate_series(1, 20000)", name=name)
+
+
+@pytest.mark.parametrize("statement", ["DROP TABLE stock", "TRUNCATE stock"])
+def test_rows_that_were_removed_after_a_swap_need_no_space_on_the_successor(cluster, disk, statement):
+    create_stock(cluster, "writer")
+    cluster.run("tenant", "swap", "writer", "--agent=agent-2")
+    cluster.query(statement, name="writer")
+    leave_free_space(disk, megabytes=60)
+    cluster.run("tenant", "swap", "writer", "--agent=agent-1")
+
+
+@pytest.mark.parametrize("worker_count", [1, 2])
+def test_space_for_unlogged_tables_is_offered_to_only_one_tenant(cluster, disk, worker_count):
+    names = ("main", "writer")
+    for name in names:
+        create_stock(cluster, name)
+    wait_until(lambda: not list(disk.glob("computes/*/base")), "the removal of the previous data directories")
+    leave_free_space(disk, megabytes=86)
+
+    def swap_tenant(name):
+        return cluster.run("tenant", "swap", name, "--agent=agent-1", check=False)
+
+    with ThreadPoolExecutor(worker_count) as executor:
+        errors = [result.stderr for result in executor.map(swap_tenant, names) if result.returncode != 0]
+    assert errors and all("the unlogged tables need 23 MiB" in error for error in errors)
+    # Concurrent swaps can divide the space so that neither has enough.
+    assert len(errors) <= worker_count
+    for name in names:
+        assert cluster.query("SELECT count(*) FROM stock", name=name) == [(20000,)]
 
 
 def test_primary_whose_initial_files_do_not_fit_moves_to_another_agent(cluster, disk):
