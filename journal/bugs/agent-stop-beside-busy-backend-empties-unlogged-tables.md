@@ -11,6 +11,9 @@ a lightweight lock and outside a critical section, so the pages are in a state t
 The stop commits a later transaction id, because the paused one may be in unlogged rows but in no WAL record. If a process cannot be paused, a stopping agent waits for it
 up to `stop_keeper_timeout` while the primary serves.
 
+**Regression.** The first fix waited 5 s for the pause after 5 s for the end. An independent tester (a model) saw clients get `no primary after 10 s` beside a frozen backend.
+Both waits now share the 5 s. `test_agent_stop_beside_a_frozen_backend_fails_no_other_client` shows it.
+
 **Rejected.** An exit from the signal handler would run PostgreSQL's cleanup inside an interrupted allocation. Waiting alone loses the rows beside a query that takes hours.
 
 **Cost.** A stopping agent can run for `stop_keeper_timeout` beside a process that neither ends nor pauses. It then still empties the tables and says so.

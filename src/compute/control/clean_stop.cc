@@ -44,6 +44,8 @@ constexpr size_t kMaxStatisticsFileBytes = 256 * kMiB;
 constexpr std::array kStatementTextLimits = {INT_MAX, 2048, 128};
 /// Clients wait during the barrier.
 constexpr Duration kBarrierTimeout = 5s;
+/// The last part of kBarrierTimeout, in which a final stop also pauses processes.
+constexpr Duration kPauseTimeout = 2s;
 constexpr Duration kTerminationInterval = 50ms;
 
 struct StopState {
@@ -92,13 +94,13 @@ bool absorb_stop_barrier() {
   return false;
 }
 
-/// Returns false if a process has not ended within kBarrierTimeout.
-bool terminate_processes() {
+/// Returns false if a process has not ended within `timeout`.
+bool terminate_processes(Duration timeout) {
   stop_wal_senders();
   report_command_progress();
   const uint64 generation = EmitProcSignalBarrier(PROCSIGNAL_BARRIER_EXTENSION);
   state->barrier_generation = generation;
-  const TimePoint deadline = Clock::now() + kBarrierTimeout;
+  const TimePoint deadline = Clock::now() + timeout;
   for (TimePoint termination_time; !IsProcSignalBarrierAbsorbed(generation); sleep_in_worker(1ms)) {
     if (Clock::now() >= deadline) return false;
     if (Clock::now() < termination_time) continue;
@@ -209,8 +211,9 @@ void stop_cleanly(bool may_pause_processes) {
     state->is_stopped = false;
     return;
   }
-  const bool have_processes_ended = terminate_processes();
-  if (!have_processes_ended && !(may_pause_processes && pause_processes(kBarrierTimeout))) {
+  const bool have_processes_ended =
+      terminate_processes(may_pause_processes ? kBarrierTimeout - kPauseTimeout : kBarrierTimeout);
+  if (!have_processes_ended && !(may_pause_processes && pause_processes(kPauseTimeout))) {
     ereport(LOG,
             errmsg("abandoning the clean stop, because a process has not ended within " INT64_FORMAT " ms",
                    to_milliseconds(kBarrierTimeout)));

@@ -98,3 +98,18 @@ def test_agent_stop_waits_for_a_backend_that_cannot_be_paused(new_cluster):
 
     cluster.start_node("agent-1")
     assert cluster.query("TABLE item") == [(1,)]
+
+
+def test_agent_stop_beside_a_frozen_backend_fails_no_other_client(cluster):
+    tenant = cluster.get_tenant()
+    with contextlib.closing(cluster.connect()) as connection, concurrent.futures.ThreadPoolExecutor() as executor:
+        backend_pid = pin_backend(cluster, connection)
+        start_sleeping_query(cluster, connection)
+        os.kill(backend_pid, signal.SIGSTOP)
+        try:
+            stop = executor.submit(cluster.stop_node, tenant["primary"]["agent"])
+            wait_until(lambda: cluster.query("SELECT baton.get_term()")[0][0] > tenant["term"], "the next term")
+        finally:
+            with contextlib.suppress(ProcessLookupError):
+                os.kill(backend_pid, signal.SIGCONT)
+        stop.result()
