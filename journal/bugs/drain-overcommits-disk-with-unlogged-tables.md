@@ -12,4 +12,4 @@ and doubles that after each refusal.
 **Cost.** Up to 11 more stop requests for large tables, before any session is drained; not measured. Until its primary is ready, a swap can reserve twice its need, so a concurrent one
 to a nearly full disk may have to be repeated.
 
-**Test.** `test_space_for_unlogged_tables_is_offered_to_only_one_tenant` in `tests/integration/swaps/test_disk_isolation.py`.
+**Test.** `test_space_for_unlogged_tables_is_offered_to_only_one_tenant` in `tests/integration/swaps/test_disk_isolation.py`. It failed without the fix.

@@ -17,6 +17,8 @@ UNINTERRUPTIBLE_QUERY = "SELECT ARRAY(SELECT generate_series(1, 2000000)) && ARR
 ABANDONED_STOP_MESSAGE = "abandoning the clean stop"
 # A proxy requests a swap after 4 s without a response of the primary.
 FORCED_SWAP_DELAY_SECONDS = 6
+# A proxy fails a waiting client after 10 s. A stop waits 5 s for a process.
+MAX_CLIENT_WAIT_SECONDS = 9.5
 
 
 def start_uninterruptible_query(cluster, connection):
@@ -102,13 +104,20 @@ def test_agent_stop_waits_for_a_backend_that_cannot_be_paused(new_cluster):
 
 def test_agent_stop_beside_a_frozen_backend_fails_no_other_client(cluster):
     tenant = cluster.get_tenant()
+
+    def has_next_term():
+        start_time = time.monotonic()
+        [(term,)] = cluster.query("SELECT baton.get_term()")
+        assert time.monotonic() - start_time < MAX_CLIENT_WAIT_SECONDS
+        return term > tenant["term"]
+
     with contextlib.closing(cluster.connect()) as connection, concurrent.futures.ThreadPoolExecutor() as executor:
         backend_pid = pin_backend(cluster, connection)
         start_sleeping_query(cluster, connection)
         os.kill(backend_pid, signal.SIGSTOP)
         try:
             stop = executor.submit(cluster.stop_node, tenant["primary"]["agent"])
-            wait_until(lambda: cluster.query("SELECT baton.get_term()")[0][0] > tenant["term"], "the next term")
+            wait_until(has_next_term, "the next term")
         finally:
             with contextlib.suppress(ProcessLookupError):
                 os.kill(backend_pid, signal.SIGCONT)
