@@ -44,11 +44,6 @@ class Cluster {
   [[nodiscard]] bool is_live(const std::string& node_id) const { return monitor.get_health(node_id).is_live; }
   [[nodiscard]] bool is_busy(TimelineId timeline) const { return busy_timelines_.contains(timeline); }
 
-  /// Returns the present time on the clock with which the preferred agent of `tenant` dates its commits.
-  [[nodiscard]] int64_t estimate_compute_time_us(const proto::TenantRecord& tenant) const {
-    return monitor.estimate_node_time_us(tenant.agents().empty() ? "" : tenant.agents(0));
-  }
-
   /// Runs the blocking `function(catalog::EtcdClient&)`.
   template <class Function>
   auto call_etcd(Function function) {

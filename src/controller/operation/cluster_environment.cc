@@ -20,14 +20,13 @@ class ClusterEnvironment : public OperationEnvironment {
   explicit ClusterEnvironment(Cluster& cluster) : cluster_(&cluster), notified_(cluster.node.executor) {}
 
   int64_t get_time_us() override { return get_unix_time_us(); }
-  ClockReadings read_clocks(const proto::TenantRecord& plan) override {
+  ClockReadings read_clocks() override {
     // In this order, the two readings are equal if the clocks agree.
     const int64_t latest_us = get_latest_time_us();
     const int64_t cluster_us = get_cluster_time_us();
     return {.cluster_us = cluster_us,
             .earliest_us = get_earliest_time_us(),
-            .latest_us = std::max(latest_us, cluster_us),
-            .compute_us = cluster_->estimate_compute_time_us(plan)};
+            .latest_us = std::max(latest_us, cluster_us)};
   }
   uint64_t generate_id() override { return generate_random_id(); }
   Task<> wait_for_notification(Duration timeout) override { co_await notified_.wait(Clock::now() + timeout); }

@@ -161,7 +161,7 @@ Task<Status> OperationExecutor::store_transition(const VersionedRecords& records
   if (!operation.is_internal()) add_write(get_operation_key(operation.id()), &summary);
   if (is_done && (!operation.is_internal() || !operation.changes().empty())) {
     proto::AuditEntry entry = make_audit_entry(operation, records.tenant);
-    entry.set_time_us(environment_.read_clocks({}).cluster_us);
+    entry.set_time_us(environment_.read_clocks().cluster_us);
     add_write(get_audit_key(entry), &entry);
   }
   std::vector<catalog::RevisionCondition> conditions;
@@ -175,7 +175,7 @@ Task<Status> OperationExecutor::check_token(Operation operation) {
   CO_ASSIGN_OR_RETURN(const auto entry, co_await environment_.read_key(get_token_key(operation)));
   const int64_t expires_at_us = operation.token_expires_at_us();
   if (entry && entry->revision == operation.token_revision() &&
-      (expires_at_us == 0 || expires_at_us > environment_.read_clocks({}).cluster_us))
+      (expires_at_us == 0 || expires_at_us > environment_.read_clocks().cluster_us))
     co_return OkStatus();
   co_return make_error(StatusCode::kUnauthenticated,
                        "token {:?} was revoked or has expired during the request", operation.actor().name());
@@ -257,7 +257,7 @@ Task<> OperationExecutor::run_attempt(std::string name, Attempt attempt) {
     Status status = records.status();
     while (status.ok() && records->operation.executor_id() == *attempt) {
       observations.time_us = environment_.get_time_us();
-      observations.clocks = environment_.read_clocks(observations.plan);
+      observations.clocks = environment_.read_clocks();
       observations.resumed_at_us = get_resumption_time_us();
       if (!rejection.empty()) records->operation.set_abort_reason(rejection);
       if (observations.has_stop_expired && observations.has_stop_expired())

@@ -21,8 +21,7 @@ class OperationEnvironment {
   virtual ~OperationEnvironment() = default;
 
   virtual int64_t get_time_us() = 0;
-  /// `plan` is that of the Observations, and may be empty.
-  virtual ClockReadings read_clocks(const proto::TenantRecord& plan) = 0;
+  virtual ClockReadings read_clocks() = 0;
   virtual uint64_t generate_id() = 0;
   /// Returns after `timeout`, or earlier after notify_waiters.
   virtual Task<> wait_for_notification(Duration timeout) = 0;

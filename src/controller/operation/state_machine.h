@@ -57,8 +57,6 @@ struct ClockReadings {
   int64_t cluster_us = 0;
   int64_t earliest_us = 0;
   int64_t latest_us = 0;
-  /// On the clock that will date the commits of the planned timeline.
-  int64_t compute_us = 0;
 };
 
 /// What one attempt has learned. It is never stored, so an attempt after a takeover starts without it.

@@ -108,10 +108,4 @@ void NodeMonitor::compare_clocks() {
   has_compared_clocks_ |= has_probed_all;
 }
 
-int64_t NodeMonitor::estimate_node_time_us(const std::string& node_id) const {
-  const auto entry = observations_.find(node_id);
-  if (entry == observations_.end() || !entry->second.clock_offset) return get_cluster_time_us();
-  return entry->second.clock_offset->correct_time_us(get_cluster_time_us());
-}
-
 }  // namespace baton::controller

@@ -36,8 +36,6 @@ class NodeMonitor {
   /// Calls check_liveness for every node that counts as down.
   Task<> recheck_down_nodes();
 
-  /// Returns the present time on the clock of `node_id`, or the cluster's if that is unknown.
-  [[nodiscard]] int64_t estimate_node_time_us(const std::string& node_id) const;
   /// Whether get_cluster_time_us reflects a probe of every node that was registered at the start.
   [[nodiscard]] bool has_compared_clocks() const { return has_compared_clocks_; }
 

@@ -15,9 +15,9 @@ class Controller : public controller::OperationEnvironment, public Process {
   Task<> submit_operation(proto::Operation operation);
 
   int64_t get_time_us() override { return world_.time_us; }
-  controller::ClockReadings read_clocks(const proto::TenantRecord& /*plan*/) override {
+  controller::ClockReadings read_clocks() override {
     const int64_t time_us = get_time_us();
-    return {.cluster_us = time_us, .earliest_us = time_us, .latest_us = time_us, .compute_us = time_us};
+    return {.cluster_us = time_us, .earliest_us = time_us, .latest_us = time_us};
   }
   uint64_t generate_id() override { return world_.random() | 1; }
   Task<> wait_for_notification(Duration timeout) override { return world_.sleep_for(this, timeout); }
