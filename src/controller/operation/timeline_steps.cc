@@ -43,7 +43,7 @@ void adopt_successor(TenantRecord& tenant, const Observations& observations) {
   tenant.set_start_lsn(successor.start_lsn());
   tenant.set_family(successor.family());
   *tenant.mutable_origin() = successor.origin();
-  tenant.set_created_at_us(observations.time_us);
+  tenant.set_created_at_us(observations.clocks.cluster_us);
   *tenant.mutable_inherited_verifiers() = successor.inherited_verifiers();
   *tenant.mutable_keepers() = successor.keepers();
   *tenant.mutable_shards() = successor.shards();

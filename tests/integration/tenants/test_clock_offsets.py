@@ -1,6 +1,7 @@
 """A node's wrong clock changes no restore point, and ends no retention."""
 
 import json
+import time
 
 import pytest
 
@@ -9,6 +10,8 @@ from support.items import create_item_tenant, insert_item, list_items, run_sql
 from support.waiting import wait_until
 
 AGENT_IDS = ("agent-1", "agent-2")
+# The timeout of a probe bounds the error with which a controller corrects its clock.
+MAX_PROBE_SECONDS = 2
 MONTH_SECONDS = 30 * 24 * 3600
 
 
@@ -65,3 +68,21 @@ def test_agents_clock_at_the_creation_hides_no_restore_point(cluster):
 
     cluster.run("tenant", "branch", "shop", "trial", "--at", restore_time)
     assert list_items(cluster.get_url("trial")) == [1]
+
+
+@pytest.mark.parametrize("offset_seconds", [600, -600])
+def test_controllers_clock_does_not_select_among_replaced_histories(cluster, offset_seconds):
+    restart_with_clock_offset(cluster, "controller-1", offset_seconds)
+    url = create_item_tenant(cluster, "restored")
+    insert_item(url, 1)
+    lsn = run_sql(url, "SELECT pg_current_wal_lsn()::text")
+    discarded_time = insert_item(url, 2)
+    time.sleep(MAX_PROBE_SECONDS)
+    cluster.run("tenant", "restore", "restored", "--at", lsn)
+    time.sleep(MAX_PROBE_SECONDS)
+    later_time = insert_item(url, 3)
+    run_sql(url, "DELETE FROM item")
+
+    for restore_time, expected_items in ((later_time, [1, 3]), (discarded_time, [1, 2])):
+        cluster.run("tenant", "restore", "restored", "--at", restore_time)
+        assert list_items(url) == expected_items
