@@ -13,6 +13,7 @@
 #include "controller/operation/state_machine.h"
 #include "controller/tenant/archive_assessment.h"
 #include "controller/tenant/retention.h"
+#include "controller/tenant/retention_clock.h"
 #include "controller/tenant/tenant_flush.h"
 #include "controller/tenant/timeline_archival.h"
 #include "log_client/log_reader.h"
@@ -36,12 +37,12 @@ constexpr int kMaxOpenAttemptCount = 5;
 constexpr int kMaxMissingObjectCount = 20;
 
 bool has_retention_ended(const TenantRecord& record) {
-  return !assess_retention({make_deletion(record)}, {}, get_unix_time_us()).front().is_retained;
+  return !assess_retention({make_deletion(record)}, {}, get_earliest_time_us()).front().is_retained;
 }
 
 /// The copy of a moved tenant outlasts its expiry and its purge at the first site.
 bool is_kept_by_hold(const TenantRecord& record) {
-  return record.has_history_end() && get_unix_time_us() < record.retained_until_us();
+  return record.has_history_end() && get_earliest_time_us() < record.retained_until_us();
 }
 
 /// Returns whether a cluster that restores `record` of the index would have let it expire by now. A
@@ -49,7 +50,7 @@ bool is_kept_by_hold(const TenantRecord& record) {
 bool has_expired_after_restoration(TenantRecord record, bool is_purged) {
   record.clear_retained_until_us();
   if (!record.has_history_end()) {
-    if (!is_purged || !is_expired(record, get_unix_time_us())) return false;
+    if (!is_purged || !is_expired(record, get_earliest_time_us())) return false;
     record.set_state(TenantRecord::DELETING);
     record.mutable_history_end()->set_time_us(record.expires_at_us());
     if (record.is_expiry_unprivileged()) record.set_min_retention_seconds(kDestructionDelay / 1s);
@@ -350,7 +351,7 @@ Task<StatusOr<bool>> BackupRun::copy_timeline(uint64_t timeline) {
   if (is_complete.ok() && (*is_complete || is_checked) && copies_.contains(timeline))
     checked_timelines_.insert(timeline);
   if (!is_complete.value_or(false) || !is_unsealed_deletion(record)) co_return is_complete;
-  if (get_unix_time_us() > record.history_end().time_us() + kSealingTimeout.count()) {
+  if (get_cluster_time_us() > record.history_end().time_us() + kSealingTimeout.count()) {
     co_return make_error(
         StatusCode::kUnavailable,
         "the copy may lack the last commits of the deleted tenant, whose log is not sealed yet");

@@ -1,5 +1,6 @@
 #include "controller/backup/continuous_backup.h"
 
+#include "common/cluster_time.h"
 #include "controller/backup/concurrency.h"
 
 namespace baton::controller {
@@ -91,7 +92,7 @@ bool ContinuousBackup::is_copy_due(const proto::TenantRecord& record, const Time
     if (run_->is_short_of_end(record, copy->second)) return true;
     // An archival can await a node for days.
     const Duration time_since_end =
-        std::chrono::microseconds(get_unix_time_us() - record.history_end().time_us());
+        std::chrono::microseconds(get_cluster_time_us() - record.history_end().time_us());
     return age >=
            (copy->second.is_final() ? kIdleCopyInterval : std::min(time_since_end / 4, copy_interval_));
   }
