@@ -42,6 +42,8 @@ def run_during_paused_replay(cluster, preparation, call, changes):
                         reader.execute, call.format(get_value(writer, "SELECT baton.get_session_lsn()"))
                     )
                     query = f"SELECT backend_xmin IS NOT NULL {WAITERS}"
+                    # The view reads the xmin before the wait event, so the first row's xmin can precede the wait.
+                    wait_until(lambda: observer.execute(query).fetchall(), "the start of the wait")
                     [(has_xmin,)] = wait_until(lambda: observer.execute(query).fetchall(), "the wait")
                 finally:
                     observer.execute("SELECT pg_wal_replay_resume()")

@@ -72,9 +72,12 @@ def test_deletion_fails_if_the_log_cannot_be_sealed(cluster, crasher):
     insert_item(url, 1)
     # Without object storage, the other controller cannot finish the deletion.
     cluster.run("blob", "fault", "--outage")
+    # While the keepers still have a quorum, that controller could take over the operation and seal the log.
+    processes = freeze_tree(cluster.get_node("controller-2")["pid"])
     with crasher.pause_command(1, "tenant", "delete", "depot") as command:
         for node_id in ("keeper-1", "keeper-2"):
             cluster.stop_node(node_id)
+        resume_processes(processes)
     assert command.result().returncode == 1
     cluster.run("blob", "fault", "--clear")
     for node_id in ("keeper-1", "keeper-2"):
