@@ -24,7 +24,9 @@ def list_edges(history, level):
             continue
         if reader.is_acknowledged() or reader.final_lengths:
             dependencies.append((history.find_writer(key, observation.length), reader))
-            anti_dependencies.append((reader, history.find_writer(key, observation.length + 1)))
+            # PostgreSQL takes no predicate lock for ON CONFLICT, and ROLLBACK TO releases the row's lock.
+            if not (level == lists.SERIALIZABLE and request.is_upsert and request.is_rolled_back):
+                anti_dependencies.append((reader, history.find_writer(key, observation.length + 1)))
     return [
         [(source.token, target.token) for source, target in edges if source and target and source is not target]
         for edges in (dependencies, anti_dependencies)

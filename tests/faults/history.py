@@ -46,6 +46,7 @@ class Request:
     rows: list = None  # [key, version, token, is_intact] of each register read or written.
     lists: list = None  # [key, items separated by spaces] of each list returned.
     is_rolled_back: bool = False  # An append that ROLLBACK TO follows.
+    is_upsert: bool = False  # An append through INSERT ON CONFLICT.
     value: object = None
     state: dict = None  # The session state that the request sets. A write sets it if it commits.
     notifies: bool = False  # A write that sends its token as a notification.

@@ -71,6 +71,7 @@ class ListWriterClient(ListClient):
 
     def append_item(self, key, **fields):
         item, statement = self.random.randbytes(6).hex(), self.random.choice(lists.APPENDS)
+        fields["is_upsert"] = "ON CONFLICT" in statement
         return self.execute_statement("list_append", statement, [key, item], keys=[key], value=item, **fields)
 
     def append_in_autocommit(self):

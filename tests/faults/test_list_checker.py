@@ -157,6 +157,19 @@ def test_only_serializable_forbids_write_skew(history):
     assert history.get_rules("a1", "b1") == history.get_cycle_rules(SERIALIZABLE)
 
 
+@pytest.mark.parametrize("is_upsert", [False, True])
+def test_rolled_back_append_is_a_serializable_read_unless_it_is_an_upsert(history, is_upsert):
+    history.add_append(0, 0, "c1")
+    history.add_commit(0.5, "c")
+    history.add_append(1, 0, "c1 a1", is_rolled_back=True, is_upsert=is_upsert)
+    history.add_append(2, 1, "a2")
+    history.add_append(2, 0, "c1 b1")
+    history.add_read(2.5, "b", {1: ""})
+    for token in "ab":
+        history.add_commit(3, token)
+    assert history.get_rules("c1 b1", "a2") == (set() if is_upsert else history.get_cycle_rules(SERIALIZABLE))
+
+
 @pytest.mark.parametrize("is_replica", [False, True])
 def test_snapshots_of_the_primary_agree_on_the_commit_order(history, is_replica):
     for key, token in enumerate("ab"):

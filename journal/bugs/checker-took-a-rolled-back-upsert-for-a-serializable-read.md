@@ -1,0 +1,15 @@
+# The checker took a rolled-back upsert for a serializable read
+
+**Found by** a failure of the fault scenario `control_plane` in CI, with the rule `isolation.serializable`.
+
+**Symptom.** A ran `INSERT ON CONFLICT` on one list in a savepoint, rolled that back, and created a second list. B created the first list and
+read the second as absent. Both committed in one term, and the checker reported a cycle.
+
+**Cause.** The checker's. PostgreSQL takes no predicate lock for `ON CONFLICT`, and `ROLLBACK TO` releases the row's lock.
+Debian's PostgreSQL 15.18 commits both transactions too, with or without an existing row. With `UPDATE` instead, it fails one with `40001`.
+
+**Fix.** The record marks upserts. At `SERIALIZABLE`, one that is rolled back has no anti-dependency. Every other edge remains.
+
+**Cost.** None for the programs.
+
+**Test.** `test_rolled_back_append_is_a_serializable_read_unless_it_is_an_upsert`.
