@@ -7,7 +7,10 @@
 **Cause.** A recovery keeps no record of the former timeline, so nothing compared its end with the copy's.
 
 **Fix.** A recovery stores that end in `restored_end_lsns`, as a restoration does. A run keeps a copy that reaches further, and its error names
-three ways to continue: restore the copy, use another bucket, or delete the index.
+two ways to continue: restore the copy, or use another bucket.
+
+**Failed attempt.** The error and the manual at first also offered the deletion of the index, a regression that an independent tester (a model) found:
+it dropped the only copy of a moved and purged tenant. That advice is removed.
 
 **Remainder.** The recovery deletes the former WAL, so a recovered history that is longer than the copy and differs from it is noticed only
 if a run came before the recovery. A recovery by a controller of 0.2.0 stores no end.

@@ -14,7 +14,7 @@ from its tenant.
 **Rejected.** `ALLOW_CONNECTIONS false` also keeps out readers and the apply worker. A database default for `role` applies to that worker too,
 whose owner is usually the application's role, and row-level security would silently filter a superuser's reads.
 
-**Remainder.** Schema changes and the tables of extensions are not guarded. Nothing is if `--from` names no superuser, because that role can
+**Remainder.** Schema changes, large objects and the tables of extensions are not guarded. Nothing is if `--from` names no superuser, because that role can
 neither store the block's record nor suspend event triggers.
 
 **Cost.** The pause grows by one `CREATE TRIGGER` per table. The triggers stay in a reopened source, and in its dumps, until `--back` or

@@ -19,6 +19,10 @@ It restores the schema into its trial tenant and refreshes the views there. The 
 unpopulated input count as errors. A call that only rows would reach is not tried. An import without `--check`, which
 at first still failed after its copy, runs the trial too if the source has an older extension or such a view.
 
+That trial caused a regression, which an independent tester (a model) found: it refused a view whose function takes a table's name from a row, which
+0.2.0 imports. Without `--check`, a failed refresh is therefore a note before the copy, and a view that rows do not repair still fails after it.
+`test_trial_accepts_a_table_name_from_a_row` failed without that change.
+
 ## Cost
 
 `--check` takes as long as a dump and restore of the schema. Such an import takes that much longer, and creates its tenant twice.

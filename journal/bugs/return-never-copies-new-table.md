@@ -6,9 +6,13 @@
 
 **Cause.** `baton_reverse` could read no table, and `--back` did not look at the subscription's tables.
 
-**Fix.** The role has `pg_read_all_data` and `BYPASSRLS`. Before it closes the tenant, `--back` names the tables that the subscription lacks,
+**Fix.** `--back` gives the role `BYPASSRLS`, and access to the published tables whose copy is pending. Comparisons omit these grants.
+Before it closes the tenant, `--back` names the tables that the subscription lacks,
 and waits for those that it is copying.
 
-**Cost.** The password that the source stores can read all of the tenant's data, not only its changes.
+**Failed attempt.** The first fix granted `pg_read_all_data`, a regression that an independent tester (a model) found: the password that the source
+stores could read `pg_authid` and `pg_user_mapping`. `test_reverse_role_reads_no_credentials` failed with it.
+
+**Cost.** That password can read the new tables until `--back` completes. Their copy starts only once `--back` has run.
 
 **Test.** `test_printed_steps_copy_a_new_table_back` in `tests/integration/tenants/test_return_to_source.py` failed without the fix.

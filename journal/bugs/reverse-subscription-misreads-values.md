@@ -15,6 +15,9 @@ the apply worker needs. `baton_reverse` has fixed output formats. Both direction
 **Rejected.** Setting the role's parameters without asking would change the results of an application that uses that role. Binary mode needs
 PostgreSQL 14, and fails for arrays of types without binary I/O.
 
+**Failed attempt.** The first fix also set the role's `search_path`, a regression that an independent tester (a model) found: a login trigger with an
+unqualified name refused its sessions. `test_reverse_role_passes_a_login_trigger_with_an_unqualified_name` failed with it. The setting is removed.
+
 **Cost.** A source with the bundled PostgreSQL needs that statement too, since no query shows its patch.
 
 **Test.** The three tests of `tests/integration/tenants/test_import_text_formats.py` failed without the fix.

@@ -41,6 +41,8 @@ struct ImportOptions {
   bool ignores_locale = false;
   bool follows_source = false;
   bool is_check_only = false;
+  /// Set with `is_check_only` for the trial that precedes a copy.
+  bool is_automatic_trial = false;
   std::vector<std::string> role_mappings;
   proto::TenantOptions tenant_options;
   uint32_t shard_count = 0;
@@ -312,7 +314,12 @@ Status try_schema(const ImportStream& stream, const ImportOptions& options, cons
   const std::string jobs = fmt::format("--jobs={}", options.job_count);
   RETURN_IF_ERROR(dump_source(stream.source_database, /*snapshot_name=*/"", dump, jobs));
   RETURN_IF_ERROR(restore_with_source_names(stream, settings, role_map, dump, jobs));
-  return try_refresh_without_rows(stream.source_database, stream.tenant_url, settings);
+  Status status = try_refresh_without_rows(stream.source_database, stream.tenant_url, settings);
+  if (!options.is_automatic_trial || !absl::IsInvalidArgument(status)) return status;
+  // A function can take a name or a branch from a row, so only the refresh after the copy is conclusive.
+  fmt::print(stderr, "note: the import fails after its copy unless rows prevent this error: {}\n",
+             status.message());
+  return OkStatus();
 }
 
 /// Creates the slot and the subscription of `stream` only with --follow.
@@ -480,6 +487,7 @@ Status import_tenant(ClusterClient& cluster, const ImportOptions& options) {
     fmt::print(stderr, "trying the schema without rows\n");
     ImportOptions trial_options = options;
     trial_options.is_check_only = true;
+    trial_options.is_automatic_trial = true;
     RETURN_IF_ERROR(create_copy(cluster, stream, trial_options, role_map, obstacles));
   }
   RETURN_IF_ERROR(create_copy(cluster, stream, options, role_map, std::move(obstacles)));

@@ -84,7 +84,8 @@ constexpr std::string_view kPrivilegeQuery = R"(,
       WHERE privilege_type <> '{}') AS difference(grantee, privileges),
     LATERAL (SELECT CASE grantee WHEN 0 THEN 'PUBLIC' ELSE grantee::regrole::text END) AS role(grantee_name),
     pg_identify_object(catalog, id, number)
-  WHERE grantee_name <> quote_ident($1) AND coalesce(schema, identity) !~ '^"(pg_temp_|baton"|baton_write_block")')";
+  WHERE grantee_name NOT IN (quote_ident($1), quote_ident('baton_reverse'))
+    AND coalesce(schema, identity) !~ '^"(pg_temp_|baton"|baton_write_block")')";
 
 struct CatalogColumn {
   std::string name;

@@ -16,14 +16,17 @@ constexpr std::string_view kCreateStatements = R"(
   ALTER ROLE baton_reverse SET DateStyle = ISO;
   ALTER ROLE baton_reverse SET IntervalStyle = postgres;
   ALTER ROLE baton_reverse SET extra_float_digits = 3;
-  ALTER ROLE baton_reverse SET search_path = pg_catalog;
   DO $$ BEGIN EXECUTE format('GRANT CONNECT ON DATABASE %I TO baton_reverse', current_database()); END $$;
   CREATE PUBLICATION {} {})";
 
-/// The subscription copies the rows of a table that is published later, which no policy may filter.
-constexpr const char* kAllowTableCopies =
-    "SET client_min_messages = warning; ALTER ROLE baton_reverse BYPASSRLS; GRANT pg_read_all_data TO "
-    "baton_reverse";
+/// Takes a list of tables, whose rows no policy may filter. kDropRole revokes these privileges.
+constexpr std::string_view kAllowTableCopies = R"(
+  ALTER ROLE baton_reverse BYPASSRLS;
+  GRANT SELECT ON TABLE {} TO baton_reverse;
+  DO $$ BEGIN EXECUTE (
+    SELECT format('GRANT USAGE ON SCHEMA %s TO baton_reverse', string_agg(DISTINCT relnamespace::regnamespace::text, ', '))
+    FROM pg_class, aclexplode(nullif(relacl::text, '{{}}')::aclitem[]) WHERE grantee = 'baton_reverse'::regrole);
+  END $$)";
 
 constexpr const char* kDropRole = R"(
   DO $$ BEGIN IF to_regrole('baton_reverse') NOTNULL THEN DROP OWNED BY baton_reverse; DROP ROLE baton_reverse; END IF;
@@ -78,7 +81,6 @@ Status ReverseStream::prepare(const std::string& connection_options) const {
       run_statement(tenant.get(), fmt::format(kCreateStatements, stream_.slot_name, table_clause)).status());
   RETURN_IF_ERROR(
       run_secret_statement(tenant.get(), "ALTER ROLE baton_reverse PASSWORD %L", parameters["password"]));
-  RETURN_IF_ERROR(allow_table_copies());
   RETURN_IF_ERROR(check_money_format(worker_url, format_connection_string(parameters)));
   RETURN_IF_ERROR(import_stream_.copy_comment_to_reverse_publication());
   return add_context(
@@ -91,7 +93,9 @@ Status ReverseStream::prepare(const std::string& connection_options) const {
 }
 
 Status ReverseStream::allow_table_copies() const {
-  return run_query(stream_.source_database, kAllowTableCopies).status();
+  ASSIGN_OR_RETURN(const std::string pending_tables, stream_.list_unsubscribed_tables(kIsTableReady));
+  if (pending_tables.empty()) return OkStatus();
+  return run_without_triggers(stream_.source_database, fmt::format(kAllowTableCopies, pending_tables));
 }
 
 Status ReverseStream::wait_for_table_copies(TimePoint deadline) const {

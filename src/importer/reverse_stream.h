@@ -20,7 +20,7 @@ class ReverseStream {
   /// Creates the publication, a role for it and the disabled subscription. `connection_options` are libpq
   /// parameters that replace those of the tenant's URL.
   [[nodiscard]] Status prepare(const std::string& connection_options) const;
-  /// Lets the subscription read the tables that are published later. `prepare` of release 0.2.0 has not.
+  /// Lets the subscription read the published tables that it has not copied yet.
   [[nodiscard]] Status allow_table_copies() const;
   /// Fails if the subscription lacks a published table, or is still copying one at `deadline`.
   [[nodiscard]] Status wait_for_table_copies(TimePoint deadline) const;

@@ -227,11 +227,8 @@ Task<Status> BackupRun::compare_former_end(TenantRecord record, uint64_t timelin
   if (Lsn(copied_lsn) <= own_lsn)
     co_return co_await check_stored_divergence(record, timeline, Lsn(copied_lsn) == own_lsn);
   CO_RETURN_IF_ERROR(co_await store_divergence_marker(timeline));
-  const Status error = make_divergence_error(
-      record,
-      fmt::format("commits from {} to {} on timeline {}", own_lsn, Lsn(copied_lsn), TimelineId(timeline)));
-  co_return make_error(error.code(), "{}, or have all tenants copied anew by deleting object {}{}",
-                       error.message(), backup::kRootPrefix, backup::kIndexKey);
+  co_return make_divergence_error(record, fmt::format("commits from {} to {} on timeline {}", own_lsn,
+                                                      Lsn(copied_lsn), TimelineId(timeline)));
 }
 
 Task<Status> BackupRun::store_divergence_marker(uint64_t timeline) {

@@ -44,7 +44,7 @@ def test_copy_keeps_the_commits_that_a_recovery_has_lost(cluster, bucket, tmp_pa
 
     for _ in range(2):
         error = bucket.read_error(cluster, "create")
-        assert error.count("the backup keeps its copy") == 2 and "baton-backup/index" in error
+        assert error.count("the backup keeps its copy") == 2 and "baton-backup/index" not in error
     cluster.run("tenant", "delete", "restored", "--purge")
     bucket.read_error(cluster, "create")
     bucket.run_backup(cluster, "restore", "--tenant=restored", "--accept-data-loss")

@@ -87,7 +87,25 @@ def test_check_finds_what_only_a_restore_shows(shared_cluster, schema, expected_
         assert expected_text in depot.get_refusal("import", "--check")
         assert "depot" not in shared_cluster.run("tenant", "list").stdout
         message = depot.get_refusal("import")
-        assert expected_text in message and "into tenant depot" not in message
+        output_before_copy, copy_marker, _ = message.partition("into tenant depot")
+        assert expected_text in output_before_copy
+        # Rows can prevent the error of a refresh, so only the copy decides about a view.
+        assert bool(copy_marker) == ("MATERIALIZED VIEW" in schema)
+
+
+def test_trial_accepts_a_table_name_from_a_row(shared_cluster):
+    with start_source(shared_cluster, is_version_15=True) as depot:
+        execute_on(
+            depot.url,
+            """CREATE TABLE sale_2026 AS SELECT 7 AS id; CREATE TABLE period AS SELECT '2026' AS name;
+               CREATE FUNCTION count_sales() RETURNS int LANGUAGE plpgsql AS $$ DECLARE row_count int; BEGIN
+                 EXECUTE concat('SELECT count(*) FROM public.sale_', (TABLE public.period)) INTO row_count;
+                 RETURN row_count; END $$;
+               CREATE MATERIALIZED VIEW total AS SELECT count_sales()""",
+        )
+
+        assert "trying the schema" in depot.run("import")
+        assert execute_on(depot.get_tenant_url(), "TABLE total") == [(1,)]
 
 
 def test_trial_accepts_a_function_that_raises_for_a_missing_row(shared_cluster):

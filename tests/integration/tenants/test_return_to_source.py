@@ -6,6 +6,7 @@ import pytest
 from support.cluster import REPOSITORY
 from support.imports import start_source
 from support.pgbench_tables import execute_on
+from support.waiting import wait_until
 
 SCHEMA = """
     CREATE ROLE clerk; CREATE TABLE salary (id int PRIMARY KEY, code text); GRANT SELECT ON salary TO clerk;
@@ -174,3 +175,38 @@ def test_printed_steps_copy_a_new_table_back(shared_cluster):
         execute_on(depot.url, f"ALTER SUBSCRIPTION {name} REFRESH PUBLICATION")
         assert "has all data" in depot.run("cutover", "--back", "--timeout=120s")
         assert execute_on(depot.url, "TABLE route") == [(1,)]
+
+
+def test_reverse_role_reads_no_credentials(shared_cluster):
+    table = """CREATE SCHEMA "New Area"; CREATE TABLE "New Area"."a, {b}" (id int PRIMARY KEY)"""
+    with start_source(shared_cluster) as depot:
+        execute_on(depot.url, "CREATE TABLE parcel (id int PRIMARY KEY)")
+        depot.run("import", "--follow")
+        depot.cut_over_and_reopen_source()
+        [(name, url)] = execute_on(depot.url, "SELECT subname, subconninfo FROM pg_subscription")
+        for database_url in (depot.url, depot.get_tenant_url()):
+            execute_on(database_url, table)
+        execute_on(depot.get_tenant_url(), f'ALTER PUBLICATION {name} ADD TABLE "New Area"."a, {{b}}"')
+        assert "REFRESH PUBLICATION" in depot.get_refusal("cutover", "--back")
+
+        with psycopg.connect(url, autocommit=True) as connection:
+            assert connection.execute('TABLE "New Area"."a, {b}"').fetchall() == []
+            for table_name in ("pg_authid", "pg_user_mapping", "parcel"):
+                with pytest.raises(psycopg.errors.InsufficientPrivilege):
+                    connection.execute(f"TABLE {table_name}")
+
+
+def test_reverse_role_passes_a_login_trigger_with_an_unqualified_name(shared_cluster):
+    with start_source(shared_cluster) as depot:
+        execute_on(
+            depot.url,
+            """CREATE TABLE parcel (id int PRIMARY KEY);
+               CREATE FUNCTION check_login() RETURNS event_trigger LANGUAGE plpgsql SECURITY DEFINER
+                 AS 'BEGIN PERFORM FROM parcel; END';
+               CREATE EVENT TRIGGER check_login ON login EXECUTE FUNCTION check_login()""",
+        )
+        depot.run("import", "--follow")
+        depot.run("cutover", "--reverse")
+        execute_on(depot.get_tenant_url(), "INSERT INTO parcel VALUES (1)")
+
+        wait_until(lambda: execute_on(depot.url, "TABLE parcel") == [(1,)], "the reverse subscription")
