@@ -9,6 +9,7 @@ read the second as absent. Both committed in one term, and the checker reported 
 Debian's PostgreSQL 15.18 commits both transactions too, with or without an existing row. With `UPDATE` instead, it fails one with `40001`.
 
 **Fix.** The record marks upserts. At `SERIALIZABLE`, one that is rolled back has no anti-dependency. Every other edge remains.
+A reader (a model) showed that this alone missed an upsert outside its snapshot, so a second graph applies snapshot isolation to those keys.
 
 **Cost.** None for the programs.
 

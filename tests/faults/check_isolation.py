@@ -12,7 +12,7 @@ from faults.history import Violation
 PRINTED_TRANSACTIONS_PER_CYCLE = 6
 
 
-def list_edges(history, level):
+def list_edges(history, level, rules_level):
     """Returns the dependencies and the anti-dependencies on the keys of `level`, as pairs of tokens."""
     dependencies, anti_dependencies = [], []
     for key, items in history.final_lists.items():
@@ -25,7 +25,7 @@ def list_edges(history, level):
         if reader.is_acknowledged() or reader.final_lengths:
             dependencies.append((history.find_writer(key, observation.length), reader))
             # PostgreSQL takes no predicate lock for ON CONFLICT, and ROLLBACK TO releases the row's lock.
-            if not (level == lists.SERIALIZABLE and request.is_upsert and request.is_rolled_back):
+            if not (rules_level == lists.SERIALIZABLE and request.is_upsert and request.is_rolled_back):
                 anti_dependencies.append((reader, history.find_writer(key, observation.length + 1)))
     return [
         [(source.token, target.token) for source, target in edges if source and target and source is not target]
@@ -33,19 +33,22 @@ def list_edges(history, level):
     ]
 
 
-def build_graph(history, level):
-    """Orders each transaction's snapshot and commit. A cycle means that no such order explains the results."""
-    dependencies, anti_dependencies = list_edges(history, level)
+def build_graph(history, level, rules_level):
+    """Orders each transaction's snapshot and commit. A cycle means that no such order explains the results.
+
+    It applies the rules of `rules_level` to the keys of `level`.
+    """
+    dependencies, anti_dependencies = list_edges(history, level, rules_level)
     graph = graphlib.TopologicalSorter()
     for source, target in dependencies:
         graph.add((target, "snapshot"), (source, "commit"))
         graph.add((target, "commit"), (target, "snapshot"))
-    for source, target in anti_dependencies if level != lists.READ_COMMITTED else ():
+    for source, target in anti_dependencies if rules_level != lists.READ_COMMITTED else ():
         # A statement outside a transaction block has one snapshot, but is not serializable.
-        if level == lists.SERIALIZABLE and not history.transactions[source].statements[0].is_autocommit:
+        if rules_level == lists.SERIALIZABLE and not history.transactions[source].statements[0].is_autocommit:
             graph.add((target, "snapshot"), (source, "commit"))
             graph.add((target, "commit"), (target, "snapshot"))
-        elif level == lists.REPEATABLE_READ:
+        elif rules_level == lists.REPEATABLE_READ:
             graph.add((target, "commit"), (source, "snapshot"))
     return graph
 
@@ -53,7 +56,10 @@ def build_graph(history, level):
 def check_cycles(history):
     for level in lists.ISOLATION_LEVELS:
         try:
-            build_graph(history, level).prepare()
+            build_graph(history, level, level).prepare()
+            if level == lists.SERIALIZABLE:
+                # What is not serializable still has snapshot isolation.
+                build_graph(history, level, lists.REPEATABLE_READ).prepare()
         except graphlib.CycleError as error:
             tokens = list(dict.fromkeys(token for token, _ in error.args[1]))
             details = [history.transactions[token].describe() for token in tokens[:PRINTED_TRANSACTIONS_PER_CYCLE]]

@@ -170,6 +170,20 @@ def test_rolled_back_append_is_a_serializable_read_unless_it_is_an_upsert(histor
     assert history.get_rules("c1 b1", "a2") == (set() if is_upsert else history.get_cycle_rules(SERIALIZABLE))
 
 
+def test_rolled_back_upsert_has_the_snapshot_of_its_transaction(history):
+    history.add_read(0, "a", {2: ""})
+    history.add_append(1, 0, "b1")
+    history.add_commit(2, "b")
+    history.add_read(3, "c", {0: "b1"})
+    history.add_append(4, 1, "c1")
+    history.add_commit(5, "c")
+    history.add_read(6, "a", {1: "c1"})
+    history.add_append(7, 0, "a1", is_rolled_back=True, is_upsert=True)
+    history.add_commit(8, "a")
+    cycle_rules = {rule for rule in history.get_rules("b1", "c1") if rule.startswith("isolation.")}
+    assert cycle_rules == history.get_cycle_rules(REPEATABLE_READ, SERIALIZABLE)
+
+
 @pytest.mark.parametrize("is_replica", [False, True])
 def test_snapshots_of_the_primary_agree_on_the_commit_order(history, is_replica):
     for key, token in enumerate("ab"):
