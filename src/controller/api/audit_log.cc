@@ -19,7 +19,7 @@ using proto::AuditEntry;
 /// end.
 constexpr std::string_view kObjectPrefix = "audit.";
 /// A copy of the entries that are in no other object yet, so that they outlast a loss of etcd.
-constexpr const char* kRecentObjectKey = "audit.recent";
+constexpr const char* kRecentObjectKey = "catalog.backup.audit";
 constexpr Duration kCopyInterval = 1s;
 /// A copy rewrites all recent entries, so the next one waits this many times as long as it took.
 constexpr int kCopyDelayFactor = 4;
@@ -198,7 +198,6 @@ StatusOr<Json> read_page(const Call& call) {
     const std::string prefix(kObjectPrefix);
     ASSIGN_OR_RETURN(objects, node.object_store->list(prefix, prefix + start_cursor));
   }
-  std::erase_if(objects, [](const auto& object) { return object.key == kRecentObjectKey; });
   std::ranges::stable_sort(objects, {}, get_first_cursor);
   // If it is set, every entry before it has been read.
   std::string end_cursor;

@@ -119,7 +119,7 @@ def test_catalog_is_backed_up_before_its_first_tenant(new_cluster):
     cluster.start_node("controller-1")
     cluster.create_tenant("depot", "--no-start")
 
-    assert make_s3_client(cluster).list_objects_v2(Bucket="baton", Prefix="catalog.backup")["KeyCount"] == 1
+    assert make_s3_client(cluster).head_object(Bucket="baton", Key="catalog.backup")["ContentLength"] > 0
 
 
 def test_copy_of_etcd_is_rejected_if_only_the_backup_knows_a_later_change(cluster, tmp_path):

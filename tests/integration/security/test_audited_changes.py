@@ -67,7 +67,7 @@ def test_recent_entries_outlast_a_loss_of_etcd(cluster):
         return json.loads(cluster.run("audit", "--tenant=main", "--json").stdout)
 
     def is_stored(text):
-        objects = s3_client.list_objects_v2(Bucket="baton", Prefix="audit.").get("Contents", [])
+        objects = s3_client.list_objects_v2(Bucket="baton", Prefix="catalog.backup.audit").get("Contents", [])
         return any(text in s3_client.get_object(Bucket="baton", Key=entry["Key"])["Body"].read() for entry in objects)
 
     s3_client = make_s3_client(cluster)
