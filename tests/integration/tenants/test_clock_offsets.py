@@ -5,7 +5,7 @@ import json
 import pytest
 
 from support.clocks import restart_with_clock_offset
-from support.items import create_item_tenant, insert_item, list_items
+from support.items import create_item_tenant, insert_item, list_items, run_sql
 from support.waiting import wait_until
 
 MONTH_SECONDS = 30 * 24 * 3600
@@ -49,3 +49,19 @@ def test_controllers_clock_neither_ends_nor_reorders_history(cluster, first_offs
     cluster.run("tenant", "delete", "reused")
     cluster.run("tenant", "undelete", "--id", deleted["id"])
     assert list_items(cluster.get_url("reused")) == [1]
+
+
+@pytest.mark.parametrize("offset_seconds", [600, -600])
+def test_controllers_clock_does_not_select_among_replaced_histories(cluster, offset_seconds):
+    restart_with_clock_offset(cluster, "controller-1", offset_seconds)
+    url = create_item_tenant(cluster, "restored")
+    insert_item(url, 1)
+    lsn = run_sql(url, "SELECT pg_current_wal_lsn()::text")
+    discarded_time = insert_item(url, 2)
+    cluster.run("tenant", "restore", "restored", "--at", lsn)
+    later_time = insert_item(url, 3)
+    run_sql(url, "DELETE FROM item")
+
+    for restore_time, expected_items in ((later_time, [1, 3]), (discarded_time, [1, 2])):
+        cluster.run("tenant", "restore", "restored", "--at", restore_time)
+        assert list_items(url) == expected_items
