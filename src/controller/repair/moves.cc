@@ -20,18 +20,38 @@ constexpr Duration kCatchUpTimeout = 60s;
 constexpr Duration kMaxWarmingPollInterval = 250ms;
 constexpr uint64_t kMaxPageServerLagBytes = 16 * kMiB;
 
-/// The status request attaches the shard.
+/// The request attaches the shard.
+Task<StatusOr<proto::TimelineStatus>> read_shard_status(Cluster* cluster, Group group,
+                                                        std::string pageserver_id) {
+  proto::GetTimelineStatusRequest request;
+  request.set_timeline(group.tenant->timeline());
+  request.mutable_shard()->set_index(group.shard_index);
+  request.mutable_shard()->set_count(group.tenant->shards_size());
+  co_return co_await cluster->call_node<proto::TimelineStatus>(pageserver_id, request, kRequestTimeout);
+}
+
+/// A page server with a full disk counts as down but serves reads, so a spare that cannot attach the shard,
+/// as during an outage of object storage, must not replace it.
+Task<Status> check_spare_can_take_over(Cluster* cluster, Group group, Move move) {
+  const auto leaving = std::ranges::find_if(move.old_nodes, [&](const std::string& id) {
+    return !cluster->is_live(id) && std::ranges::count(move.new_nodes, id) == 0;
+  });
+  const auto spare = std::ranges::find_if(
+      move.new_nodes, [&](const std::string& id) { return std::ranges::count(move.old_nodes, id) == 0; });
+  if (leaving == move.old_nodes.end() || spare == move.new_nodes.end()) co_return OkStatus();
+  const Status status = (co_await read_shard_status(cluster, group, *spare)).status();
+  if (status.ok()) co_return status;
+  if (!(co_await read_shard_status(cluster, group, *leaving)).ok()) co_return OkStatus();
+  co_return make_error(StatusCode::kUnavailable, "{} still serves the shard, and {} cannot attach it: {}",
+                       *leaving, *spare, status.message());
+}
+
 Task<Status> check_caught_up(Cluster* cluster, Group group, std::string pageserver_id) {
   CO_ASSIGN_OR_RETURN(const auto states, co_await log_client::read_quorum_states(
                                              cluster->node.client.get(), TimelineId(group.tenant->timeline()),
                                              group.tenant->keepers(), kRequestTimeout));
   const Lsn commit_lsn(std::ranges::max(states, {}, &proto::LogState::commit_lsn).commit_lsn());
-  proto::GetTimelineStatusRequest request;
-  request.set_timeline(group.tenant->timeline());
-  request.mutable_shard()->set_index(group.shard_index);
-  request.mutable_shard()->set_count(group.tenant->shards_size());
-  CO_ASSIGN_OR_RETURN(const auto status, co_await cluster->call_node<proto::TimelineStatus>(
-                                             pageserver_id, request, kRequestTimeout));
+  CO_ASSIGN_OR_RETURN(const auto status, co_await read_shard_status(cluster, group, pageserver_id));
   // A log that cannot be ingested must not keep a node from being drained.
   if (Lsn(status.ingested_lsn()) + kMaxPageServerLagBytes >= commit_lsn || !status.ingest_error().empty())
     co_return OkStatus();
@@ -116,6 +136,8 @@ Status replace_nodes(const Group& group, const Move& move, proto::TenantRecord& 
 Task<Status> move_stateless_nodes(Cluster* cluster, Group group, Move move) {
   if (group.kind == GroupKind::kPageServers && !move.is_failover)
     CO_RETURN_IF_ERROR(co_await wait_for_pageservers(cluster, group, move));
+  if (group.kind == GroupKind::kPageServers)
+    CO_RETURN_IF_ERROR(co_await check_spare_can_take_over(cluster, group, move));
   if (group.kind == GroupKind::kAgents && move.is_optional && !move.is_swap)
     CO_RETURN_IF_ERROR(co_await check_no_swap(cluster, group, move));
   // If the keepers were restored from a backup, only a leaving page server may have the later commits.

@@ -25,3 +25,33 @@ def test_follower_takes_over_from_an_owner_with_a_full_disk(new_cluster, tmp_pat
         filler_path.unlink()
         wait_until(lambda: not cluster.get_node(owner_id).get("error"), f"{owner_id} to recover")
         assert get_digest(cluster, "main") == expected
+
+
+def test_spare_replaces_full_pageservers_only_once_it_can_read_the_bucket(new_cluster, tmp_path):
+    def get_pageserver_ids():
+        return set(cluster.get_tenant()["pageservers"])
+
+    def has_planned_failover():
+        return "still serves the shard" in cluster.read_log("controller-1") or get_pageserver_ids() != node_ids
+
+    cluster = new_cluster
+    options = {"controller.balance": "false", "controller.failover_timeout": "3s", "pageserver.memtable_size": "1MB"}
+    cluster.start("--pageservers=3", node_options=options)
+    node_ids = get_pageserver_ids()
+    cluster.stop_node("controller-1")
+    with mount_small_disks(cluster, dict.fromkeys(node_ids, 64), tmp_path) as mount_points:
+        cluster.start_node("controller-1")
+        cluster.run("tenant", "flush", "main")
+        cluster.run("blob", "fault", "--outage")
+        with repeat_in_background(lambda: [fill_disk(path) for path in mount_points.values()]):
+            for path in mount_points.values():
+                fill_disk(path)
+            create_items(cluster, "main", 5_000)
+            expected = get_digest(cluster, "main")
+
+            wait_until(has_planned_failover, "the controller's decision", timeout=120)
+
+            assert get_pageserver_ids() == node_ids
+            cluster.run("blob", "fault", "--clear")
+            wait_until(lambda: get_pageserver_ids() != node_ids, "the replacement", timeout=120)
+        assert get_digest(cluster, "main") == expected
