@@ -18,6 +18,7 @@ constexpr Duration kReplyTimeout = 700ms;
 /// How long the rotation after empty reads skips the keeper that last timed out.
 constexpr Duration kUnresponsiveKeeperDelay = 30s;
 constexpr Duration kProbeTimeout = 3s;
+constexpr Duration kSilentProbeInterval = 1s;
 /// While object storage has not answered, the keepers are asked again at this interval.
 constexpr Duration kKeeperRetryDelay = 200ms;
 
@@ -139,8 +140,23 @@ void LogReader::set_configuration(const proto::Configuration& configuration) {
 }
 
 void LogReader::select_next_keeper() {
-  const std::string& address = keepers_[++keeper_index_ % keepers_.size()].address();
-  if (address == unresponsive_address_ && Clock::now() < unresponsive_until_) ++keeper_index_;
+  const TimePoint now = Clock::now();
+  std::erase_if(silent_keepers_, [&](const auto& entry) {
+    return *entry.second.has_answered ||
+           std::ranges::count(keepers_, entry.first, &proto::NodeAddress::address) == 0;
+  });
+  for (auto& [address, keeper] : silent_keepers_) {
+    if (now < keeper.next_probe_time) continue;
+    keeper.next_probe_time = now + kSilentProbeInterval;
+    spawn(client_->get_executor(), probe_keeper(client_, address, timeline_, keeper.has_answered));
+  }
+  // If all others are skipped, the same keeper is asked again.
+  for (size_t step_count = 0; step_count < keepers_.size(); ++step_count) {
+    const std::string& address = keepers_[++keeper_index_ % keepers_.size()].address();
+    if (!silent_keepers_.contains(address) &&
+        (address != unresponsive_address_ || now >= unresponsive_until_))
+      return;
+  }
 }
 
 Task<StatusOr<LogReader::Chunk>> LogReader::read(Lsn lsn, Duration wait) {
@@ -217,6 +233,7 @@ Task<StatusOr<LogReader::Chunk>> LogReader::read_from_keepers(Lsn lsn, Duration 
     is_trimmed_anywhere |= absl::IsOutOfRange(error);
     if (absl::IsDeadlineExceeded(error)) {
       size_halving_count_ = kMaxSizeHalvingCount;
+      silent_keepers_.insert_or_assign(address, SilentKeeper());
       unresponsive_address_ = address;
       unresponsive_until_ = Clock::now() + kUnresponsiveKeeperDelay;
     }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <memory>
 #include <optional>
 #include <string>
@@ -71,6 +72,11 @@ class LogReader {
   void report_progress(const proto::ReaderProgress& progress);
 
  private:
+  struct SilentKeeper {
+    std::shared_ptr<bool> has_answered = std::make_shared<bool>(false);
+    TimePoint next_probe_time;
+  };
+
   /// Asks each keeper once. Returns Aborted beyond a fork, and with an archive OutOfRange only if all have
   /// trimmed `lsn`.
   Task<StatusOr<Chunk>> read_from_keepers(Lsn lsn, Duration wait);
@@ -87,6 +93,8 @@ class LogReader {
   size_t keeper_index_ = 0;
   std::string unresponsive_address_;
   TimePoint unresponsive_until_;
+  /// By address: the keepers that have timed out, and answered no probe since.
+  std::map<std::string, SilentKeeper> silent_keepers_;
   Duration reply_timeout_;
   /// How often the size of a read is halved, so that a slow reader gets its replies within the timeout.
   int size_halving_count_ = 0;
