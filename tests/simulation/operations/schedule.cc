@@ -31,6 +31,7 @@ class Schedule {
     world_.failure_percent = 1 + world_.draw_below(5);
     for (int step = 0; step < kStepCount; ++step) {
       if (world_.draw_percent(45)) submit_request();
+      if (world_.draw_percent(7)) send_request(draw_request(/*is_project_admin=*/true));
       if (world_.draw_percent(15)) inject_fault();
       if (world_.draw_percent(5)) replace_token();
       if (world_.draw_below(kStepCount) == 0) freeze_controllers();
@@ -115,12 +116,12 @@ class Schedule {
     if (world_.draw_percent(15)) request.set_tenant_id(draw_element(seen_records_).id());
   }
 
-  Operation draw_request() {
+  Operation draw_request(bool is_project_admin = false) {
     Operation operation;
     operation.set_id(world_.random() | 1);
     operation.set_tenant_name(draw_element(kNames));
-    operation.mutable_actor()->set_is_admin(world_.draw_percent(75));
-    if (world_.draw_percent(operation.actor().is_admin() ? 20 : 50))
+    operation.mutable_actor()->set_is_admin(is_project_admin || world_.draw_percent(75));
+    if (is_project_admin || (!operation.actor().is_admin() && world_.draw_percent(50)))
       operation.mutable_actor()->set_project("ci");
     if (world_.draw_percent(50)) {
       operation.mutable_actor()->set_name(kTokenName);
