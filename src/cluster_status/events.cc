@@ -22,6 +22,19 @@ Json describe_event(const proto::Event& event) {
           {"steps", std::move(steps)}};
 }
 
+/// Each controller that has observed a part of an outage can record it. The longest record stands for all.
+bool is_superseded_by(const proto::Event& event, const proto::Event& other) {
+  if (event.kind() != "outage" || other.kind() != "outage" || event.node_id() == other.node_id())
+    return false;
+  const auto get_duration_us = [](const proto::Event& outage) {
+    return outage.steps().empty() ? 0 : static_cast<int64_t>(outage.steps(0).seconds() * 1e6);
+  };
+  const int64_t duration_us = get_duration_us(event), other_duration_us = get_duration_us(other);
+  return event.time_us() - duration_us < other.time_us() &&
+         other.time_us() - other_duration_us < event.time_us() &&
+         std::tie(duration_us, event.node_id()) < std::tie(other_duration_us, other.node_id());
+}
+
 }  // namespace
 
 Task<StatusOr<Json>> fetch_events(rpc::Client* client, std::vector<proto::NodeRecord> nodes,
@@ -44,7 +57,11 @@ Task<StatusOr<Json>> fetch_events(rpc::Client* client, std::vector<proto::NodeRe
     for (const proto::Event& event : list->events()) events[{event.time_us(), event.node_id()}] = &event;
   }
   Json descriptions = Json::array();
-  for (const auto& [identity, event] : events) descriptions.push_back(describe_event(*event));
+  for (const auto& [identity, event] : events) {
+    if (std::ranges::none_of(events,
+                             [&](const auto& other) { return is_superseded_by(*event, *other.second); }))
+      descriptions.push_back(describe_event(*event));
+  }
   co_return descriptions;
 }
 

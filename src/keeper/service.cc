@@ -3,6 +3,7 @@
 #include "keeper/cold/cold_logs.h"
 #include "keeper/keeper.h"
 #include "keeper/node_environment.h"
+#include "keeper/recovery/bucket_witness.h"
 #include "keeper/serving/tenant_metrics.h"
 #include "node/catalog_peers.h"
 #include "node/catalog_proof.h"
@@ -18,6 +19,8 @@ using rpc::Responder;
 
 constexpr Duration kMetricsInterval = 1s;
 constexpr Duration kCatalogPollInterval = 500ms;
+constexpr Duration kBucketCheckInterval = 5s;
+constexpr Duration kBucketRetryInterval = 500ms;
 /// How long a request for a new log waits for a keeper that has just started.
 constexpr Duration kCreationWait = 3s;
 /// `baton down` stops etcd too, and the next start does not depend on the clean-shutdown marker.
@@ -86,6 +89,7 @@ class KeeperService : public node::Service {
     disk_monitor_.emplace(node);
     spawn(node.executor, run_ticks());
     spawn(node.executor, poll_peer_catalogs());
+    spawn(node.executor, monitor_bucket());
     return OkStatus();
   }
 
@@ -176,7 +180,7 @@ class KeeperService : public node::Service {
         });
     node_->router->add_handler<proto::ListLogHealthRequest>(
         [this](const Responder& responder, proto::ListLogHealthRequest&& request, std::string_view) {
-          responder.reply(list_log_health(*keeper_, TimelineId(request.timeline())));
+          responder.reply(list_log_health(*keeper_, TimelineId(request.timeline()), bucket_error_));
         });
     node_->router->add_handler<proto::ListWarmLogsRequest>(
         [this](const Responder& responder, proto::ListWarmLogsRequest&& request, std::string_view) {
@@ -261,6 +265,17 @@ class KeeperService : public node::Service {
     }
   }
 
+  /// A log with little WAL uploads only once in over a minute, which would delay the report of an outage.
+  Task<> monitor_bucket() {
+    while (true) {
+      co_await sleep_for(bucket_error_.ok() ? kBucketCheckInterval : kBucketRetryInterval);
+      if (bucket_error_.ok() && keeper_->get_statistics().unuploaded_bytes == 0) continue;
+      bucket_error_ = co_await run_blocking(bucket_thread_.get_executor(), [this] {
+        return read_bucket_record(*node_->object_store, options_.keeper_id).status();
+      });
+    }
+  }
+
   Task<> run_ticks() {
     for (TimePoint next_metrics_time;; co_await sleep_for(kTickInterval)) {
       keeper_->tick();
@@ -276,6 +291,8 @@ class KeeperService : public node::Service {
   std::unique_ptr<Keeper> keeper_;
   std::optional<node::DiskMonitor> disk_monitor_;
   std::unique_ptr<ColdLogs> cold_logs_;
+  asio::thread_pool bucket_thread_{1};
+  Status bucket_error_;
   bool is_stopped_ = false;
 };
 

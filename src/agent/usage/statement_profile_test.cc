@@ -1,5 +1,6 @@
 #include "agent/usage/statement_profile.h"
 
+#include <absl/strings/match.h>
 #include <gtest/gtest.h>
 
 #include "agent/usage/statement_text.h"
@@ -8,18 +9,28 @@ namespace baton::agent {
 namespace {
 
 TEST(StatementTextTest, ReplacesConstantsAndLists) {
-  EXPECT_EQ(
-      normalize_statement(" SELECT a1,\n\t\"b 'c\" FROM t WHERE id IN (1, -2.5e3,$3) AND x = y-1 + -4 "),
-      "SELECT a1, \"b 'c\" FROM t WHERE id IN (?) AND x = y-? + ?");
+  EXPECT_EQ(normalize_statement(" SELECT a1,\n\t\"b 'c\" FROM t WHERE id IN (1, -2.5e3,$3) AND x = y-1 + -4 ",
+                                true),
+            "SELECT a1, \"b 'c\" FROM t WHERE id IN (?) AND x = y-? + ?");
 }
 
 TEST(StatementTextTest, NoPrefixRevealsConstantOrComment) {
-  for (const std::string_view sql : {"SELECT 'Z''Z', 'Z'", R"(SELECT E'Z\'Z', 'Z')", R"(SELECT 'Z\', 'Z')",
-                                     "DO $a$ Z $$ Z $a$, $$Z$$", "SELECT /* Z /* ' */ Z */ 'Z'",
-                                     "SELECT -- Z '\r'Z\nZ'", "SELECT a$b$, 'Z$b$Z'", "SELECT \"'\", 'Z'"}) {
+  for (const std::string_view sql :
+       {"SELECT 'Z''Z', 'Z'", R"(SELECT E'Z\'Z', 'Z')", R"(SELECT 'Z\', 'Z')", "DO $a$ Z $$ Z $a$, $$Z$$",
+        "SELECT /* Z /* ' */ Z */ 'Z'", "SELECT -- Z '\r'Z\nZ'", "SELECT a$b$, 'Z$b$Z'", "SELECT \"'\", 'Z'",
+        R"(SELECT 'Z\'Z', 'Z')", R"(SELECT 'Z\'Z\'Z')", "SELECT E'Z'\n'Z\\'Z', 'Z\\', 'Z'"}) {
     for (size_t size_bytes = 0; size_bytes <= sql.size(); ++size_bytes)
-      EXPECT_EQ(normalize_statement(sql.substr(0, size_bytes)).find('Z'), std::string::npos) << sql;
+      EXPECT_FALSE(absl::StrContains(normalize_statement(sql.substr(0, size_bytes), false), 'Z')) << sql;
+    EXPECT_FALSE(absl::StrContains(normalize_statement(sql, true), 'Z')) << sql;
   }
+}
+
+TEST(StatementTextTest, ContinuesAfterBackslashIfOnlyOneSettingFits) {
+  EXPECT_EQ(normalize_statement(R"(SELECT 'C:\' || 'D:\' FROM t)", true), "SELECT ? || ? FROM t");
+  EXPECT_EQ(normalize_statement(R"(SELECT 'it\'s' FROM t)", true), "SELECT ? FROM t");
+  EXPECT_EQ(normalize_statement(R"(SELECT E'it\'s' FROM t)", false), "SELECT E? FROM t");
+  EXPECT_EQ(normalize_statement(R"(SELECT 'C:\' FROM t)", false), "SELECT ?");
+  EXPECT_EQ(normalize_statement(R"(SELECT 'C:\' FROM t --')", true), "SELECT ?");
 }
 
 TEST(StatementProfileTest, KeepsExpensiveStatementAmongManyUntilItExpires) {

@@ -6,8 +6,8 @@
 namespace baton::agent {
 
 /// Returns `sql` with `?` for each constant, parameter and list of them, without comments, and with single
-/// spaces for control characters. `sql` may be truncated or invalid. The result ends at a string constant
-/// with a backslash before a quote, because the end of that constant depends on the session's settings.
-std::string normalize_statement(std::string_view sql);
+/// spaces for control characters. `sql` may be invalid, and truncated unless `is_complete`. The result ends
+/// where it would depend on the session's standard_conforming_strings, unless only one value fits `sql`.
+std::string normalize_statement(std::string_view sql, bool is_complete);
 
 }  // namespace baton::agent

@@ -90,8 +90,9 @@ void UsageMeter::record_status(const std::shared_ptr<const Compute>& compute,
   const proto::TenantRecord& tenant = *compute->get_tenant();
   const Duration duration = std::min(now - std::exchange(state->probe_time, now), kMaxSampleDuration);
   for (const proto::RunningStatement& statement : status.running_statements()) {
+    const bool is_complete = statement.is_complete() && statement.text().size() <= kMaxTextBytes;
     profiles_[TimelineId(tenant.timeline())].add_sample(
-        remove_invalid_utf8(normalize_statement(statement.text().substr(0, kMaxTextBytes))),
+        remove_invalid_utf8(normalize_statement(statement.text().substr(0, kMaxTextBytes), is_complete)),
         classify_wait(statement.wait_type()), duration, now);
   }
   count_wal(*state, Lsn(status.flush_lsn()));

@@ -28,6 +28,7 @@ const PgBackendStatus* find_backend_statuses() {
 
 void list_running_statements(proto::ControlStatus& status) {
   static const PgBackendStatus* backends = find_backend_statuses();
+  const size_t max_text_bytes = std::min(kMaxTextBytes, pgstat_track_activity_query_size - 1);
   for (int index = 0; index < MaxBackends; ++index) {
     const volatile PgBackendStatus* backend = &backends[index];
     int initial_change_count = 0;
@@ -37,12 +38,13 @@ void list_running_statements(proto::ControlStatus& status) {
     PGPROC* leader = process->lockGroupLeader;
     if (!IsPooledProc(leader != nullptr ? leader : process)) continue;
     const char* activity = backend->st_activity_raw;
-    std::string text(activity, strnlen(activity, std::min(kMaxTextBytes, pgstat_track_activity_query_size)));
+    std::string text(activity, strnlen(activity, max_text_bytes));
     const char* wait_type = pgstat_get_wait_event_type(process->wait_event_info);
     int final_change_count = 0;
     pgstat_end_read_activity(backend, final_change_count);
     if (!pgstat_read_activity_complete(initial_change_count, final_change_count)) continue;
     proto::RunningStatement& statement = *status.add_running_statements();
+    statement.set_is_complete(text.size() < max_text_bytes);
     statement.set_text(std::move(text));
     if (wait_type != nullptr) statement.set_wait_type(wait_type);
   }

@@ -37,7 +37,7 @@ void collect_tenant_metrics(Keeper& keeper, const catalog::CatalogCache& catalog
   });
 }
 
-proto::LogHealthList list_log_health(Keeper& keeper, TimelineId timeline) {
+proto::LogHealthList list_log_health(Keeper& keeper, TimelineId timeline, const Status& bucket_error) {
   proto::LogHealthList list;
   keeper.visit_busy_logs([&](const proto::LogState& state, const proto::LogPressure& pressure) {
     const TimelineId log_timeline(state.timeline());
@@ -45,7 +45,9 @@ proto::LogHealthList list_log_health(Keeper& keeper, TimelineId timeline) {
     proto::LogHealth& health = *list.add_logs();
     *health.mutable_state() = state;
     health.set_quota_usage(pressure.quota_usage());
-    health.set_upload_error(std::string(keeper.get_upload_error(log_timeline).message()));
+    Status upload_error = keeper.get_upload_error(log_timeline);
+    if (state.uploaded_lsn() < state.commit_lsn()) upload_error.Update(bucket_error);
+    health.set_upload_error(std::string(upload_error.message()));
     health.set_replay_lsn(keeper.get_slowest_replay_lsn(log_timeline).value);
   });
   return list;

@@ -11,7 +11,8 @@ namespace baton::keeper {
 void collect_tenant_metrics(Keeper& keeper, const catalog::CatalogCache& catalog,
                             metrics::Snapshot& snapshot);
 
-/// Describes the busy log of `timeline`, or all busy logs if `timeline` is 0.
-proto::LogHealthList list_log_health(Keeper& keeper, TimelineId timeline);
+/// Describes the busy log of `timeline`, or all busy logs if `timeline` is 0. `bucket_error` counts for
+/// the logs whose next upload has not been tried yet.
+proto::LogHealthList list_log_health(Keeper& keeper, TimelineId timeline, const Status& bucket_error);
 
 }  // namespace baton::keeper

@@ -9,7 +9,7 @@ import pytest
 
 from support.monitoring import get_http_addresses, list_events, send_authorized_request, wait_for_event
 from support.namespaces import add_partition, needs_namespaces, run_in_namespaces
-from support.rpc import is_refused_by_node
+from support.rpc import call_node, is_refused_by_node
 from support.waiting import wait_until
 
 OUTAGE_SECONDS = 4
@@ -228,3 +228,39 @@ def test_outage_that_ends_without_a_controller_is_recorded_at_its_time(cluster):
         )
 
     wait_until(interrupt_observation, "an event at the last observation", timeout=120)
+
+
+def test_outage_that_two_controllers_have_recorded_is_listed_once(new_cluster):
+    def count_stored_outages(node_id):
+        request = f"timelines: 0x{cluster.get_tenant()['timeline']}"
+        events = call_node(cluster, node_id, "ListEventsRequest", request, "EventList").split("events {")
+        return sum("no proxy" in event and f'node_id: "{node_id}"' in event for event in events)
+
+    def has_observed_outage(node_id):
+        status, text = send_authorized_request(cluster, addresses[node_id], "/api/tenant?name=main")
+        return status == 200 and (json.loads(text).get("outage_seconds") or 0) > OUTAGE_SECONDS
+
+    cluster, node_ids = new_cluster, ["controller-1", "controller-2"]
+    cluster.start("--controllers=2")
+    addresses = get_http_addresses(cluster)
+    cluster.stop_node("proxy-1")
+    wait_until(lambda: all(map(has_observed_outage, node_ids)), "the outage", interval=0.2)
+    cluster.kill_node("controller-1")
+    cluster.start_node("proxy-1")
+    wait_until(lambda: count_stored_outages("controller-2"), "the event of controller-2", interval=0.2)
+    cluster.start_node("controller-1")
+    wait_until(lambda: count_stored_outages("controller-1"), "the event of controller-1", interval=0.2)
+
+    # A busy machine can add further short outages.
+    durations = [event["steps"][0]["seconds"] for event in list_events(cluster) if "no proxy" in event["description"]]
+    assert sum(seconds > OUTAGE_SECONDS - 1 for seconds in durations) == 1
+
+
+def test_bucket_outage_is_reported_before_the_next_upload_is_due(new_cluster):
+    cluster = new_cluster
+    cluster.start(node_options={"keeper.upload_age": "1h"})
+    cluster.query("CREATE TABLE item ()")
+    cluster.run("blob", "fault", "--outage")
+    wait_for_problem(cluster, "main", "uploads to object storage fail", "degraded")
+    cluster.run("blob", "fault", "--clear")
+    wait_until_problem_ends(cluster, "main", "uploads to object storage fail")

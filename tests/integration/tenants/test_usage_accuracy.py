@@ -83,3 +83,13 @@ def test_statements_of_a_former_candidate_are_listed(new_cluster):
     wait_until(lambda: cluster.query("SELECT pg_sleep(1)") and is_listed(), "a sample of the statement")
     cluster.run("node", "drain", cluster.get_tenant()["primary"]["agent"])
     assert is_listed()
+
+
+def test_statement_continues_after_a_string_that_ends_with_a_backslash(cluster):
+    def find_statement():
+        cluster.query(r"SELECT pg_sleep(1), 'C:\' AS directory")
+        return next(
+            (line for line in cluster.run("tenant", "queries", "main").stdout.splitlines() if "sleep" in line), ""
+        )
+
+    assert "SELECT pg_sleep(?), ? AS directory" in wait_until(find_statement, "a sample of the statement")
