@@ -26,7 +26,7 @@ inline send_request(writes_fact) {
 proctype run_quorum(byte quorum; byte quorum_generation) {
   do
   :: d_step { !is_committed && can_act -> send_request(1); is_committed = 1 }
-  :: d_step { is_committed && are_all_eligible && (quorum & get_set(stores_fact)) == 0 -> assert(false) }
+  :: d_step { checks_recovery && are_all_eligible && (quorum & get_set(stores_fact)) == 0 -> assert(false) }
   od
 }
 

@@ -2,6 +2,7 @@
  * Recovery by pairs, with exclusions, loses no acknowledged fact, which is a commit or a vote.
  * Faults: reboots, empty disks, and one older copy at a time that no witness detects.
  * With ETCD_RESTORE, etcd can return to any list of exclusions at any time, and the bucket is a second witness.
+ * With BUCKET_RESTORE, both lists can return together. Recovery then loses facts, so only WARM_BY_CERTIFICATE is checked.
  * WITHOUT_<RULE> removes one safety rule, and WITH_<RULE> adds a rejected one.
  */
 
@@ -78,6 +79,14 @@ byte listings[WITNESSES], exclusion_count;
 
 byte boot_counts[3], reboot_count, snapshot_owner = NOBODY, rolled_back_keeper = NOBODY;
 bit is_committed;
+/* The exclusions that their certifier has seen in the bucket without interruption, from a time before any restore of etcd. */
+byte watched_exclusions;
+bit has_restored_etcd;
+#ifdef BUCKET_RESTORE
+#define checks_recovery false
+#else
+#define checks_recovery is_committed
+#endif
 hidden byte item;
 
 inline copy_disk(target, source) {
@@ -264,6 +273,8 @@ proctype contact_peer(byte keeper; byte peer) {
 
 #ifdef WITHOUT_LISTS_FOR_WARMTH
 #define listed_for_warmth listings[0]
+#elif defined(BUCKET_RESTORE) && !defined(WITHOUT_BUCKET_WATCH)
+#define listed_for_warmth (listed_by_all & watched_exclusions)
 #else
 #define listed_for_warmth listed_by_all
 #endif
@@ -276,6 +287,10 @@ proctype run_certifier(byte keeper; byte exclusion) {
        D.has_fact = D.has_fact | OWNER_DISK.has_fact;
 #endif
        D.certificates = D.certificates | bit_of(exclusion) }
+#ifdef BUCKET_RESTORE
+  :: d_step { !has_restored_etcd && has(D.certificates & listed_by_all, exclusion) ->
+       watched_exclusions = watched_exclusions | bit_of(exclusion) }
+#endif
 #ifdef WARM_BY_CERTIFICATE
   /* An active holder of a certificate whose exclusion is listed has the fact, whatever the other two disks hold. */
   :: d_step { is_committed && M.is_active && has(D.certificates & listed_for_warmth, exclusion) && !D.has_fact -> assert(false) }
@@ -299,9 +314,15 @@ proctype release_exclusion(byte exclusion) {
        OWNER_DISK.open = OWNER_DISK.open & ~bit_of(exclusion); OWNER_DISK.releasing = OWNER_DISK.releasing | bit_of(exclusion) }
   :: d_step { is_releasing && !has(OWNER_MEMORY.unread_witnesses, 0) -> listings[0] = listings[0] & ~bit_of(exclusion) }
 #if WITNESSES == 2
-  :: d_step { is_releasing && !has(OWNER_MEMORY.unread_witnesses, 1) -> listings[1] = listings[1] & ~bit_of(exclusion) }
+  :: d_step { is_releasing && !has(OWNER_MEMORY.unread_witnesses, 1) ->
+       listings[1] = listings[1] & ~bit_of(exclusion); watched_exclusions = watched_exclusions & ~bit_of(exclusion) }
 #endif
-#ifdef ETCD_RESTORE
+#ifdef BUCKET_RESTORE
+  :: d_step { exclusion < exclusion_count ->
+       for (item : 0 .. 1) { listings[item] = listings[item] | bit_of(exclusion) }
+       has_restored_etcd = 1 }
+  :: d_step { exclusion < exclusion_count -> listings[0] = listings[0] ^ bit_of(exclusion); has_restored_etcd = 1 }
+#elif defined(ETCD_RESTORE)
   :: d_step { exclusion < exclusion_count -> listings[0] = listings[0] ^ bit_of(exclusion) }
 #endif
   /* The poll of the excluded keeper that follows the record of the release. */
@@ -345,7 +366,7 @@ active proctype run_writer() {
   :: d_step { accepts(0, 1) && accepts(1, 0) ->
        for (item : 0 .. 3) { acknowledgements[item / 2].is_sent = 0; acknowledgements[item / 2].incarnations[item % 2] = 0 }
        is_committed = 1 }
-  :: d_step { is_committed && lacks_fact(0) + lacks_fact(1) + lacks_fact(2) >= 2 -> assert(false) }
+  :: d_step { checks_recovery && lacks_fact(0) + lacks_fact(1) + lacks_fact(2) >= 2 -> assert(false) }
   od
 }
 #endif

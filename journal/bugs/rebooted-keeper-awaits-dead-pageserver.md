@@ -17,8 +17,6 @@ with etcd's list alone.
 **Cost.** The log waits for one request to the dead page server, up to 3 s. The certificates are remembered in memory, so the old wait
 remains if the third keeper restarts too.
 
-An independent tester (a model) of this fix lost a commit that only a silent page server had, by restoring two keepers, etcd and the bucket together while
-the third keeper was cut off: `certificate-warms-restored-keepers` in `tests/known_issues`. The fix stays, because that takes four restores beside two further
-faults, while the outage took one dead machine and one reboot.
+The first version [lost a commit](certificate-warms-restored-keepers.md) if the bucket was restored too.
 
 **Test.** `test_reboot_with_etcd_beside_a_dead_machine_awaits_no_page_server` in `tests/integration/log/test_cold_logs.py`.

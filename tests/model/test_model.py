@@ -71,6 +71,7 @@ def test_removing_a_witness_rule_gives_a_counterexample(rule, tmp_path):
         "MEMBERSHIP REBOOTS=1",
         "ETCD_RESTORE WARM_BY_CERTIFICATE REBOOTS=1",
         "ETCD_RESTORE WARM_BY_CERTIFICATE ATOMIC_QUORUMS",
+        "ETCD_RESTORE BUCKET_RESTORE WARM_BY_CERTIFICATE ATOMIC_QUORUMS",
     ],
 )
 def test_recovery_by_pairs_loses_nothing_with_an_undetected_old_disk(definitions, tmp_path):
@@ -87,6 +88,7 @@ def test_recovery_by_pairs_loses_nothing_with_an_undetected_old_disk(definitions
         "WITHOUT_ETCD_READ ATOMIC_QUORUMS",
         "WITHOUT_BUCKET ETCD_RESTORE ATOMIC_QUORUMS",
         "WITHOUT_LISTS_FOR_WARMTH ETCD_RESTORE WARM_BY_CERTIFICATE ATOMIC_QUORUMS",
+        "WITHOUT_BUCKET_WATCH ETCD_RESTORE BUCKET_RESTORE WARM_BY_CERTIFICATE ATOMIC_QUORUMS",
         "WITHOUT_REVOCATION ATOMIC_QUORUMS",
         "WITHOUT_CONFIRMATION ATOMIC_QUORUMS",
         "WITHOUT_RELEASING_PHASE ATOMIC_QUORUMS",

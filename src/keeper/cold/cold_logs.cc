@@ -121,10 +121,10 @@ proto::WarmLogList ColdLogs::list_warm_logs(const proto::ListWarmLogsRequest& re
     const Lsn lsn = std::max(log->readable_lsn, Lsn(file_.proven_lsns().at(timeline)));
     proto::WarmLog& entry = (*list.mutable_logs())[timeline];
     entry.set_is_corroborated(corroborated_timelines_.contains(log->timeline) && !has_lost_etcd());
-    if (const auto ids = corroborated_certificate_ids_.find(log->timeline);
-        ids != corroborated_certificate_ids_.end() && log->is_active()) {
+    if (const auto ids = corroborated_session_ids_.find(log->timeline);
+        ids != corroborated_session_ids_.end() && log->is_active()) {
       for (const proto::Certificate& certificate : keeper_.list_certificates(*log)) {
-        if (std::ranges::count(ids->second, certificate.id()) > 0)
+        if (std::ranges::count(ids->second, listing_watch_.get_session_id(certificate)) > 0)
           *entry.add_certified_exclusions() = certificate.exclusion();
       }
     }
@@ -170,7 +170,7 @@ ColdLogs::ColdLogPtr ColdLogs::track_log(const Log* log) {
   if (!cold_log) {
     cold_log = std::make_shared<ColdLog>(
         ColdLog{.timeline = log->timeline, .survey_time = Clock::now() + kFirstSurveyDelay});
-    log_added_.notify_all();
+    round_requested_.notify_all();
   }
   return cold_log;
 }
@@ -252,12 +252,15 @@ void ColdLogs::accept_certified_report(ColdLog& cold_log, const Log& log) {
 }
 
 void ColdLogs::record_corroborated_certificates() {
-  for (const TimelineId timeline : corroborated_timelines_) {
-    corroborated_certificate_ids_.erase(timeline);
-    const Log* log = keeper_.find_log(timeline);
-    if (log == nullptr || !log->is_active()) continue;
-    for (const proto::Certificate& certificate : keeper_.list_certificates(*log))
-      corroborated_certificate_ids_[timeline].push_back(certificate.id());
+  for (const auto& [timeline, log] : keeper_.get_logs()) {
+    const bool is_corroborated = corroborated_timelines_.contains(timeline);
+    if (is_corroborated) corroborated_session_ids_.erase(timeline);
+    if (!log->is_active()) continue;
+    for (const proto::Certificate& certificate : keeper_.list_certificates(*log)) {
+      listing_watch_.watch_certificate(certificate);
+      const uint64_t session_id = listing_watch_.get_session_id(certificate);
+      if (is_corroborated && session_id != 0) corroborated_session_ids_[timeline].push_back(session_id);
+    }
   }
 }
 
@@ -374,7 +377,7 @@ Task<> ColdLogs::run_rounds() {
     start_surveys();
     query_peers();
     if (cold_logs_.empty()) {
-      co_await log_added_.wait(Clock::now() + kIdleRoundInterval);
+      co_await round_requested_.wait(Clock::now() + kIdleRoundInterval);
     } else {
       co_await sleep_for(std::clamp<Duration>(kRoundDelayFactor * (Clock::now() - start_time), kRoundInterval,
                                               kIdleRoundInterval));

@@ -5,6 +5,7 @@
 
 #include <deque>
 
+#include "keeper/cold/listing_watch.h"
 #include "keeper/cold/store_survey.h"
 #include "keeper/keeper.h"
 
@@ -89,11 +90,12 @@ class ColdLogs {
   std::map<TimelineId, ColdLogPtr> cold_logs_;
   /// See WarmLog.is_corroborated.
   absl::flat_hash_set<TimelineId> corroborated_timelines_;
-  /// The certificates that each log had when it was last corroborated.
-  absl::flat_hash_map<TimelineId, std::vector<uint64_t>> corroborated_certificate_ids_;
+  /// The sessions of `listing_watch_` for the certificates that each log had when it was last corroborated.
+  absl::flat_hash_map<TimelineId, std::vector<uint64_t>> corroborated_session_ids_;
   uint64_t etcd_session_ = 0;
   TimePoint round_time_;
-  AsyncCondition log_added_{node_.executor};
+  AsyncCondition round_requested_{node_.executor};
+  ListingWatch listing_watch_{node_, [this] { round_requested_.notify_all(); }};
   std::set<std::string> queried_peer_ids_;
   std::deque<ColdLogPtr> survey_queue_;
   size_t survey_count_ = 0;

@@ -6,6 +6,7 @@ import shutil
 import psutil
 import psycopg
 import pytest
+from psycopg.conninfo import make_conninfo
 
 from support.items import list_items, run_sql
 from support.keeper_certificates import wait_for_certificate, wait_until_keeper_awaits
@@ -30,6 +31,22 @@ def list_client_addresses(pids, server_address):
             with contextlib.suppress(psutil.NoSuchProcess):
                 connections += process.connections("tcp4")
     return {entry.laddr for entry in connections if ":".join(map(str, entry.raddr)) == server_address}
+
+
+@contextlib.contextmanager
+def disconnect_keeper(keeper, sender_pids):
+    """Freezes `keeper` until the connections from `sender_pids` have timed out, and during the block."""
+    frozen_processes = freeze_tree(keeper["pid"])
+    try:
+        # The socket buffers of these connections would deliver releases and commits after SIGCONT.
+        client_addresses = list_client_addresses(sender_pids, keeper["address"])
+        wait_until(
+            lambda: client_addresses.isdisjoint(list_client_addresses(sender_pids, keeper["address"])),
+            f"the timeout of the connections to {keeper['id']}",
+        )
+        yield
+    finally:
+        resume_processes(frozen_processes)
 
 
 def try_insert_item(url, item):
@@ -63,25 +80,48 @@ def test_older_copy_of_etcd_does_not_reopen_a_released_exclusion(new_cluster, tm
 
     certifier, crashed_pids = cluster.get_node("keeper-3"), list_pids(cluster, CRASHED_NODE_IDS)
     sender_pids = list_pids(cluster, ["keeper-2"]) + [cluster.wait_for_primary()["primary"]["pid"]]
-    frozen_processes = freeze_tree(certifier["pid"])
-    try:
-        # The socket buffers of these connections would deliver the release and item 2 after SIGCONT.
-        client_addresses = list_client_addresses(sender_pids, certifier["address"])
-        wait_until(
-            lambda: client_addresses.isdisjoint(list_client_addresses(sender_pids, certifier["address"])),
-            "the timeout of the connections to keeper-3",
-        )
+    with disconnect_keeper(certifier, sender_pids):
         cluster.start_node("keeper-1")
         wait_until(lambda: try_insert_item(url, 2), "a commit on keeper-1 and keeper-2")
         kill_trees(crashed_pids + list_pids(cluster, ["keeper-1"]))
         shutil.rmtree(cluster.directory / "data/keeper-2")
         restore_disks(cluster, ["etcd-1"], tmp_path)
-    finally:
-        resume_processes(frozen_processes)
     start_nodes(cluster, CRASHED_NODE_IDS)
     wait_until_keeper_awaits(cluster, "keeper-2", "keeper-1")  # Only keeper-1 has item 2.
     cluster.start_node("keeper-1")
     assert wait_until(lambda: try_list_items(url), "a read after the start of keeper-1") == [1, 2]
+
+
+def test_certificate_warms_no_keeper_that_was_restored_with_etcd_and_the_bucket(cluster, tmp_path):
+    url, timeline = cluster.get_url(), cluster.get_tenant()["timeline"]
+    run_sql(url, "CREATE TABLE item (id int PRIMARY KEY); INSERT INTO item VALUES (1)")
+    # Without a primary, no store gets WAL that the copies lack.
+    cluster.run("tenant", "set", "main", "--suspend-after=1s")
+    wait_until(lambda: not cluster.get_tenant()["primary"], "the suspension")
+    cluster.run("tenant", "flush", "main")
+    cluster.kill_node("pageserver-1")
+    cluster.kill_node("keeper-1")
+    request = (cluster, "keeper-3", "ListWarmLogsRequest", f"timelines: 0x{timeline}", "WarmLogList")
+    wait_until(lambda: 'excluded_id: "keeper-1"' in call_node(*request), "a corroborated certificate on keeper-3")
+
+    copied_ids, agent_ids = ["keeper-2", "etcd-1", "blob-1"], ["agent-1", "agent-2"]
+    certifier, sender_pids = cluster.get_node("keeper-3"), list_pids(cluster, ["keeper-2"])
+    frozen_processes = [process for pid in list_pids(cluster, copied_ids) for process in freeze_tree(pid)]
+    try:
+        copy_disks(cluster, copied_ids, tmp_path)
+    finally:
+        resume_processes(frozen_processes)
+    with disconnect_keeper(certifier, sender_pids):
+        cluster.start_node("keeper-1")
+        wait_until(lambda: try_insert_item(url, 2), "a commit on keeper-1 and keeper-2")
+        nodes = {node["id"]: node for node in cluster.get_status()["nodes"]}
+        other_pids = [nodes[node_id]["pid"] for node_id in [*copied_ids[1:], *agent_ids, "pageserver-2"]]
+        cut_power([nodes["keeper-1"], nodes["keeper-2"]], other_pids)
+        restore_disks(cluster, copied_ids, tmp_path)
+    start_nodes(cluster, ["etcd-1", "blob-1", "pageserver-1", "keeper-2", *agent_ids])
+
+    assert try_list_items(make_conninfo(url, connect_timeout=8)) is None
+    wait_until_keeper_awaits(cluster, "keeper-2", "pageserver-2")
 
 
 @pytest.mark.parametrize("store_ids", [["etcd-1"], ["etcd-1", "blob-1"]], ids=["etcd", "etcd_and_bucket"])
