@@ -10,9 +10,11 @@ namespace {
 
 constexpr int kSamplesPerTimeout = 8;
 
-/// The result changes with each new session and each request, also between two samples.
-uint64_t count_client_events(const proto::link::GatewayStatus& status) {
-  return status.opened_session_count() + status.data_message_count();
+/// The result changes with each new session and each request, also between two samples. It also does
+/// with the options of a tenant with pg_cron, because they can enable its jobs.
+uint64_t count_client_events(const proto::link::GatewayStatus& status, const proto::TenantRecord& tenant) {
+  return status.opened_session_count() + status.data_message_count() +
+         (catalog::preloads_library(tenant, "pg_cron") ? tenant.options_version() : 0);
 }
 
 /// Only a primary's start records the end of an upgrade and resumes the subscriptions, and no client may
@@ -51,7 +53,7 @@ Task<StatusOr<std::optional<Lsn>>> IdleMonitor::try_stop_compute() {
   if (catalog::preloads_library(*compute_->get_tenant(), "pg_cron")) {
     // A session may have scheduled a job since the last sample. The compute resumes when the stop expires.
     CO_ASSIGN_OR_RETURN(const auto status, co_await get_gateway_status(compute_->get_gateway_address()));
-    if (count_client_events(status) != client_event_count_) co_return std::nullopt;
+    if (count_client_events(status, *compute_->get_tenant()) != client_event_count_) co_return std::nullopt;
   }
   co_return *stop_lsn;
 }
@@ -68,8 +70,8 @@ Task<StatusOr<bool>> IdleMonitor::is_idle_timeout_reached() {
   if (!is_expired() && Clock::now() < sample_time_ + timeout / kSamplesPerTimeout) co_return false;
   sample_time_ = Clock::now();
   CO_ASSIGN_OR_RETURN(const auto status, co_await get_gateway_status(compute_->get_gateway_address()));
-  if (std::exchange(client_event_count_, count_client_events(status)) != count_client_events(status) ||
-      !idle_start_)
+  const uint64_t event_count = count_client_events(status, *compute_->get_tenant());
+  if (std::exchange(client_event_count_, event_count) != event_count || !idle_start_)
     idle_start_ = Clock::now();
   if (status.active_session_count() > 0 || (is_expired() && is_upgrading_collations(*compute_)))
     idle_start_.reset();

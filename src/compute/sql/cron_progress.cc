@@ -1,7 +1,7 @@
 #include "compute/sql/cron_progress.h"
 
-#include <optional>
 #include <sstream>
+#include <string>
 
 #include "common/file.h"
 #include "compute/logical/stored_state.h"
@@ -13,49 +13,43 @@
 extern "C" {
 #include "access/xact.h"
 #include "access/xlog.h"
-#include "datatype/timestamp.h"
 }
 
 namespace baton::compute {
 namespace {
 
-/// A new timeline ignores the minute that it inherits, because a restore must not repeat the runs that it
+/// The launcher's text, which follows the timeline in the file. It is empty without an active job.
+std::string stored_progress;
+
+/// A new timeline ignores the progress that it inherits, because a restore must not repeat the runs that it
 /// undoes.
-TimestampTz read_stored_minute() {
+const char* load_progress() {
   std::istringstream content(read_file(wal::kCronMinuteFile).value_or(""));
   uint64_t timeline = 0;
-  TimestampTz minute = 0;
-  content >> timeline >> minute;
-  return timeline == get_spec().timeline() ? minute : 0;
+  content >> timeline >> std::ws;
+  if (timeline == get_spec().timeline()) std::getline(content, stored_progress);
+  return stored_progress.c_str();
 }
 
-void store_minute(TimestampTz minute) {
+void store_progress(const char* progress) {
+  if (stored_progress == progress) return;
   const MemoryContext caller_context = CurrentMemoryContext;
   // A clean stop knows the WAL of transactions, and the commit waits for the quorum.
   StartTransactionCommand();
   GetTopTransactionId();
   ForceSyncCommit();
-  save_cron_minute_file(
-      minute == 0 ? "" : psprintf(UINT64_FORMAT " " INT64_FORMAT, get_spec().timeline(), minute));
+  save_cron_minute_file(*progress == '\0' ? ""
+                                          : psprintf(UINT64_FORMAT " %s", get_spec().timeline(), progress));
   CommitTransactionCommand();
   MemoryContextSwitchTo(caller_context);
-}
-
-/// Stores the minute whose runs the launcher is about to start, and returns the previous one. Each is 0
-/// without an active job.
-TimestampTz exchange_minute(TimestampTz minute) {
-  static std::optional<TimestampTz> stored_minute;
-  if (!stored_minute) stored_minute = read_stored_minute();
-  const TimestampTz previous_minute = *stored_minute;
-  if (minute != previous_minute) store_minute(minute);
-  stored_minute = minute;
-  return previous_minute;
+  stored_progress = progress;
 }
 
 }  // namespace
 
 void init_cron_progress() {
-  *find_rendezvous_variable("pg_cron_exchange_minute") = reinterpret_cast<void*>(exchange_minute);
+  *find_rendezvous_variable("pg_cron_load_progress") = reinterpret_cast<void*>(load_progress);
+  *find_rendezvous_variable("pg_cron_store_progress") = reinterpret_cast<void*>(store_progress);
 }
 
 }  // namespace baton::compute

@@ -2,8 +2,9 @@
 
 // Lets pg_cron start the runs that fell due while the tenant had no primary (scripts/pg-cron.patch).
 //
-// Invariant: a quorum has a minute before its runs start, so no later term starts them again. The minute is
-// stored only while a job is active, so a new job has no runs from before it was scheduled.
+// Invariant: a minute is stored together with its pending runs. A run leaves that list after it has a row in
+// cron.job_run_details and before it starts, so no later term skips or repeats it. The minute is stored only
+// while a job is active, so a new job has no runs from before it was scheduled.
 
 namespace baton::compute {
 

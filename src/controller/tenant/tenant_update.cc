@@ -1,6 +1,9 @@
 #include "controller/tenant/tenant_update.h"
 
+#include <absl/strings/match.h>
+
 #include "catalog/candidates.h"
+#include "catalog/extensions.h"
 #include "consensus/swap_policy.h"
 #include "controller/tenant/tenant_options.h"
 #include "node/tenant_exchange.h"
@@ -63,6 +66,24 @@ Task<Status> check_agents(Cluster* cluster, NodeIds agent_ids, proto::CheckOptio
   co_return status;
 }
 
+/// Returns once `tenant` has a ready primary. The agent of one in `view` is asked first, because the others
+/// learn of a suspension later.
+Task<Status> ensure_primary(Cluster* cluster, TenantRecord tenant, consensus::QuorumView view,
+                            std::string reason) {
+  proto::StartPrimaryRequest request;
+  request.set_timeline(tenant.timeline());
+  request.set_reason(std::move(reason));
+  auto agent_ids = catalog::rank_candidates(tenant);
+  if (const proto::Writer* writer = consensus::find_ready_writer(view))
+    std::ranges::stable_partition(agent_ids, [&](const std::string& id) { return id == writer->agent_id(); });
+  Status status = absl::UnavailableError("no candidate agent is reachable");
+  for (const std::string& agent_id : agent_ids) {
+    if (status.ok() || !cluster->is_live(agent_id)) continue;
+    status = (co_await cluster->call_node<proto::Writer>(agent_id, request, kStartTimeout)).status();
+  }
+  co_return status;
+}
+
 /// Only a primary can find out whether a prepared transaction blocks the new passwords, so this requests one.
 Task<Status> check_passwords_committed(Cluster* cluster, TenantRecord tenant, consensus::QuorumView view) {
   uint64_t committed_version = 0;
@@ -74,14 +95,7 @@ Task<Status> check_passwords_committed(Cluster* cluster, TenantRecord tenant, co
   // The first primary of a timeline does not serve before it has the passwords.
   if (committed_version == 0 && (phase == proto::Writer::NONE || phase == proto::Writer::STARTING))
     co_return OkStatus();
-  proto::StartPrimaryRequest request;
-  request.set_timeline(tenant.timeline());
-  request.set_reason("the passwords were rotated");
-  Status status = absl::UnavailableError("no candidate agent is reachable");
-  for (const std::string& agent_id : catalog::rank_candidates(tenant)) {
-    if (status.ok() || !cluster->is_live(agent_id)) continue;
-    status = (co_await cluster->call_node<proto::Writer>(agent_id, request, kStartTimeout)).status();
-  }
+  const Status status = co_await ensure_primary(cluster, tenant, view, "the passwords were rotated");
   co_return make_error(StatusCode::kUnavailable, "no primary has committed the new passwords{}",
                        status.ok() ? "" : fmt::format(": {}", status));
 }
@@ -118,6 +132,29 @@ Task<Status> wait_until_applied(Cluster* cluster, TenantRecord tenant, bool chec
   });
 }
 
+/// Returns whether `options` can enable scheduled jobs of `tenant`, which already has these options.
+bool may_enable_jobs(const proto::TenantOptions& options, const TenantRecord& tenant) {
+  if (!catalog::preloads_library(tenant, "pg_cron")) return false;
+  const auto affects_jobs = [](const std::string& name) {
+    return absl::StartsWithIgnoreCase(name, "cron.") ||
+           absl::EqualsIgnoreCase(name, "shared_preload_libraries");
+  };
+  for (const auto& [name, value] : options.settings()) {
+    if (affects_jobs(name)) return true;
+  }
+  return !options.extensions().empty() || std::ranges::any_of(options.reset_settings(), affects_jobs);
+}
+
+/// Only a primary can find out whether a job is active. Without one, it is suspended again.
+Task<Status> start_scheduled_jobs(Cluster* cluster, TenantRecord tenant) {
+  const Status status = co_await retry_until(Clock::now() + kStartTimeout, [&]() -> Task<Status> {
+    CO_ASSIGN_OR_RETURN(const auto view, co_await cluster->read_quorum_view(tenant, kRequestTimeout));
+    co_return co_await ensure_primary(cluster, tenant, view, "the settings of scheduled jobs were changed");
+  });
+  if (status.ok()) co_return status;
+  co_return make_error(StatusCode::kUnavailable, "no primary runs the scheduled jobs: {}", status);
+}
+
 /// PostgreSQL applies this parameter only to new backends, between which an open session would alternate.
 Status check_encoding_unchanged(const TenantRecord& original, const TenantRecord& updated) {
   const auto get_encoding = [](const TenantRecord& tenant) {
@@ -143,9 +180,18 @@ Task<Status> plan_update(Cluster* cluster, const Records* records, Observations*
 }
 
 Task<Status> wait_for_update(Cluster* cluster, const Records* records) {
-  const proto::UpdateTenantRequest& request = records->operation.update();
-  return wait_until_applied(cluster, *records->tenant, changes_settings(request.options()),
-                            request.rotate_passwords());
+  const proto::UpdateTenantRequest request = records->operation.update();
+  const TenantRecord tenant = *records->tenant;
+  const auto wait_for_options = [&] {
+    return wait_until_applied(cluster, tenant, changes_settings(request.options()),
+                              request.rotate_passwords());
+  };
+  CO_RETURN_IF_ERROR(co_await wait_for_options());
+  if (!may_enable_jobs(request.options(), tenant)) co_return OkStatus();
+  const Status status = co_await start_scheduled_jobs(cluster, tenant);
+  // A suspended tenant has only now tried to start with the new settings.
+  CO_RETURN_IF_ERROR(co_await wait_for_options());
+  co_return status;
 }
 
 }  // namespace baton::controller

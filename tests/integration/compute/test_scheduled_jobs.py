@@ -1,7 +1,10 @@
 """pg_cron's jobs are independent of each other, and run as they would in a client's session."""
 
+import contextlib
+
 import pytest
 
+from support.computes import crash_primary
 from support.extensions import build_extensions
 from support.waiting import wait_until
 
@@ -21,8 +24,15 @@ def query_jobs(shared_cluster):
 
 
 def wait_for_run(query_jobs, job_id):
-    query = f"SELECT status, return_message FROM cron.job_run_details WHERE jobid = {job_id} AND end_time NOTNULL"
-    return wait_until(lambda: query_jobs(query), f"a run of job {job_id}")[0]
+    query = (
+        "SELECT status, return_message FROM cron.job_run_details WHERE jobid = %s AND end_time NOTNULL ORDER BY runid"
+    )
+    return wait_until(lambda: query_jobs(query, [job_id]), f"a run of job {job_id}")[0]
+
+
+def wait_for_lock_waiter(query_jobs, table_name, **options):
+    query = "SELECT 1 FROM pg_locks WHERE relation = %s::regclass AND NOT granted"
+    wait_until(lambda: query_jobs(query, [table_name]), f"a process that waits for {table_name}", **options)
 
 
 def test_job_of_a_dropped_role_fails_and_stops_no_other(query_jobs):
@@ -52,3 +62,81 @@ def test_command_has_the_transactions_of_a_simple_query(query_jobs, command, exp
 
     assert wait_for_run(query_jobs, 1)[0] == expected_status
     assert {row[0] for row in query_jobs("TABLE tick")} == expected_ids
+
+
+@pytest.mark.parametrize(
+    "command, expected_status, expected_message",
+    [
+        ("INSERT INTO tick VALUES (1); DO $$ BEGIN RAISE NOTICE 'step'; END $$; TABLE gate", "succeeded", "SELECT 0"),
+        ("INSERT INTO tick VALUES (1); COMMIT; TABLE gate; SELECT 1 / 0", "failed", "division by zero"),
+        ("INSERT INTO checked_tick VALUES (1)", "failed", "refused at commit"),
+        ("BEGIN; INSERT INTO tick VALUES (1); TABLE gate", "failed", "without COMMIT"),
+    ],
+    ids=["success", "later_statement", "commit", "open_transaction"],
+)
+def test_run_has_no_outcome_before_its_last_commit(
+    shared_cluster, query_jobs, command, expected_status, expected_message
+):
+    query_jobs(
+        """CREATE TABLE gate (); CREATE TABLE checked_tick (id int);
+           CREATE FUNCTION refuse_row() RETURNS trigger LANGUAGE plpgsql
+             AS $$ BEGIN LOCK gate; RAISE 'refused at commit'; END $$;
+           CREATE CONSTRAINT TRIGGER refuse_row AFTER INSERT ON checked_tick INITIALLY DEFERRED
+             FOR EACH ROW EXECUTE FUNCTION refuse_row()"""
+    )
+    with shared_cluster.connect("jobs", admin=True) as lock_holder, lock_holder.transaction():
+        lock_holder.execute("LOCK gate")
+        query_jobs("SELECT cron.schedule('1 seconds', %s)", [command])
+        wait_for_lock_waiter(query_jobs, "gate")
+        # The launcher reads the messages of every worker in each iteration, and this run takes several.
+        query_jobs("SELECT cron.schedule('1 seconds', 'SELECT')")
+        wait_for_run(query_jobs, 2)
+
+        assert query_jobs("SELECT status, end_time FROM cron.job_run_details WHERE jobid = 1") == [("running", None)]
+
+    status, message = wait_for_run(query_jobs, 1)
+    assert status == expected_status and expected_message in message
+
+
+def test_due_runs_start_once_after_a_crash_and_a_swap(shared_cluster, query_jobs):
+    def wait_for_ticks(row_count):
+        wait_until(lambda: len(query_jobs("TABLE tick")) >= row_count, f"{row_count} started runs", timeout=120)
+
+    wait_until(lambda: "pg_cron scheduler started" in shared_cluster.read_tenant_log("jobs"), "the launcher")
+    with contextlib.closing(shared_cluster.connect("jobs", admin=True)) as lock_holder:
+        # This stops the launcher after it has stored the minute, and before it starts a run.
+        lock_holder.execute("BEGIN; LOCK cron.job_run_details")
+        query_jobs(
+            """SELECT cron.schedule(to_char(now() AT TIME ZONE 'GMT' + '70 s', 'MI HH24 * * *'),
+                                    format('INSERT INTO tick VALUES (%s); COMMIT; SELECT pg_sleep(600)', id))
+               FROM generate_series(1, 7) AS id"""
+        )
+        wait_for_lock_waiter(query_jobs, "cron.job_run_details", timeout=120)
+        crash_primary(shared_cluster, "jobs")
+    # Five jobs run at a time, so two runs are still pending at the swap.
+    wait_for_ticks(5)
+    shared_cluster.swap("jobs")
+    wait_for_ticks(7)
+    crash_primary(shared_cluster, "jobs")
+    [(later_job_id,)] = query_jobs("SELECT cron.schedule('1 seconds', 'SELECT')")
+    wait_for_run(query_jobs, later_job_id)
+
+    expected_ids = [(job_id,) for job_id in range(1, 8)]
+    assert query_jobs("SELECT jobid FROM cron.job_run_details WHERE jobid < 8 ORDER BY 1") == expected_ids
+    assert query_jobs("TABLE tick ORDER BY id") == expected_ids
+
+
+def test_enabling_the_jobs_starts_a_suspended_tenant(shared_cluster, query_jobs):
+    shared_cluster.run("tenant", "set", "jobs", "cron.launch_active_jobs=off")
+    query_jobs("SELECT cron.schedule('1 seconds', 'SELECT 7')")
+    shared_cluster.run("tenant", "set", "jobs", "--suspend-after=1s")
+    wait_until(lambda: shared_cluster.get_tenant("jobs")["state"] == "suspended", "the suspension")
+    log_length = len(shared_cluster.read_tenant_log("jobs"))
+
+    shared_cluster.run("tenant", "set", "jobs", "--reset", "cron.launch_active_jobs")
+
+    wait_until(
+        lambda: "cron job 1 COMMAND completed" in shared_cluster.read_tenant_log("jobs")[log_length:],
+        "a run without a client",
+        timeout=30,
+    )
