@@ -152,7 +152,12 @@ ConnectionPtr Connection::accept(tcp::socket socket, const ClusterSecret& secret
   auto timer = std::make_shared<asio::steady_timer>(connection->get_executor(), kHandshakeTimeout);
   timer->async_wait([timer, weak_connection = connection->weak_from_this()](error_code) {
     if (const auto self = weak_connection.lock(); self && self->is_awaiting_hello_) {
-      self->close(make_error(StatusCode::kDeadlineExceeded, "the peer sent no handshake"));
+      const Status status =
+          make_error(StatusCode::kDeadlineExceeded,
+                     "the handshake did not end within {} s: the client is silent, or one side is overloaded",
+                     kHandshakeTimeout / 1s);
+      spdlog::warn("rejected a connection from {}: {}", self->peer_address_, status);
+      self->close(status);
     }
   });
   connection->start_read();

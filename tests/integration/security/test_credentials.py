@@ -19,6 +19,7 @@ from support.cluster import BATON, run_program
 from support.computes import connect_to_compute, read_proxy_token
 from support.control_plane import list_etcd_keys
 from support.processes import list_process_tree
+from support.waiting import wait_until
 
 RPC_ROLES = ["keeper", "pageserver", "agent", "proxy", "controller", "blob"]
 STATUS_REQUEST = ("GetNodeStatusRequest", "")
@@ -209,4 +210,5 @@ def test_rpc_listener_enforces_its_limits(new_cluster):
         for client in silent_clients:
             while client.recv(4096):
                 pass
+        wait_until(lambda: "the handshake did not end within" in new_cluster.read_log("controller-1"), "the warning")
         assert rpc.exchange_frames(rpc.connect_with_token(address, token), hello + request)[0] == rpc.REPLY
