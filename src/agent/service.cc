@@ -65,6 +65,9 @@ class AgentService : public node::Service {
   void add_handlers(node::Node& node);
   void add_requirement_handlers(rpc::Router& router);
   void update_tenant(TimelineId timeline);
+  /// etcd can apply a deletion or a restore at any time after the controller's clean stop has expired.
+  void end_timeline(const SupervisorPtr& supervisor);
+  Task<> save_unlogged_relations(std::shared_ptr<Primary> primary, Status cause);
   void schedule_update_of_all_tenants();
   Task<StatusOr<proto::Writer>> start_primary(proto::StartPrimaryRequest request);
   Task<StatusOr<proto::StopProgress>> stop_primary(proto::StopPrimaryRequest request);
@@ -107,6 +110,8 @@ class AgentService : public node::Service {
   absl::flat_hash_map<TimelineId, SupervisorPtr> supervisors_;
   /// After SIGTERM, the tenants whose primary may still be stopping.
   absl::flat_hash_set<SupervisorPtr> stopping_tenants_;
+  /// The timelines that have left the catalog, and whose primary is still saving its unlogged relations.
+  absl::flat_hash_set<TimelineId> ending_timelines_;
   proto::StopReport stop_report_;
   bool is_update_scheduled_ = false;
 };
@@ -168,12 +173,13 @@ Task<> AgentService::stop() {
     stopping_tenants_.insert(supervisor);
     spawn(context_->node.executor, stop_tenant(supervisor, cause));
   }
+  const auto have_primaries_stopped = [&] { return stopping_tenants_.empty() && ending_timelines_.empty(); };
   const TimePoint replica_deadline = Clock::now() + kReplicaRetirementTimeout;
   do {
     node::extend_stop_timeout();
     write_stop_report();
-    co_await poll_until([&] { return stopping_tenants_.empty(); }, kStopReportInterval);
-  } while (!stopping_tenants_.empty());
+    co_await poll_until(have_primaries_stopped, kStopReportInterval);
+  } while (!have_primaries_stopped());
   write_stop_report();
   co_await poll_until([&] { return list_computes(TimelineId()).computes().empty(); },
                       replica_deadline - Clock::now());
@@ -324,7 +330,7 @@ void AgentService::update_tenant(TimelineId timeline) {
   auto entry = supervisors_.find(timeline);
   if (!tenant || tenant->state() != proto::TenantRecord::ACTIVE) {
     if (entry == supervisors_.end()) return;
-    supervisors_.extract(entry).mapped()->shut_down(absl::NotFoundError("the tenant was deleted"));
+    end_timeline(supervisors_.extract(entry).mapped());
     return;
   }
   if (entry == supervisors_.end()) {
@@ -336,6 +342,27 @@ void AgentService::update_tenant(TimelineId timeline) {
     entry = supervisors_.emplace(timeline, std::make_shared<TenantSupervisor>(*context_, tenant)).first;
   }
   entry->second->update_tenant(tenant);
+}
+
+void AgentService::end_timeline(const SupervisorPtr& supervisor) {
+  const Status cause = absl::NotFoundError("the tenant was deleted");
+  const TimelineId timeline(supervisor->get_tenant()->timeline());
+  const catalog::TenantPtr successor = context_->node.catalog->find_tenant(supervisor->get_tenant()->name());
+  // A recovery retains no history, and may be unable to seal the log.
+  const bool is_recovery = successor && successor->restored_end_lsns().contains(timeline.value);
+  if (auto primary = is_recovery ? nullptr : supervisor->release_unsaved_primary()) {
+    ending_timelines_.insert(timeline);
+    spawn(context_->node.executor, save_unlogged_relations(std::move(primary), cause));
+  }
+  supervisor->shut_down(cause);
+}
+
+Task<> AgentService::save_unlogged_relations(std::shared_ptr<Primary> primary, Status cause) {
+  if (const Status status = co_await stop_primary_of_ended_timeline(primary); !status.ok())
+    spdlog::warn("{}: cannot save the unlogged tables: {}", primary->get_tenant()->name(), status);
+  primary->abandon(cause);
+  primary->take_spare().reset();
+  ending_timelines_.erase(TimelineId(primary->get_tenant()->timeline()));
 }
 
 void AgentService::schedule_update_of_all_tenants() {
@@ -391,6 +418,14 @@ Task<StatusOr<proto::TermEnd>> AgentService::get_term_end(proto::GetTermEndReque
 }
 
 Task<StatusOr<proto::StopProgress>> AgentService::stop_primary(proto::StopPrimaryRequest request) {
+  proto::StopProgress progress;
+  if (const TimelineId timeline(request.timeline());
+      request.is_final() && ending_timelines_.contains(timeline)) {
+    const auto has_ended = [&] { return !ending_timelines_.contains(timeline); };
+    co_await poll_until(has_ended, CleanStop::kReplyDelay);
+    progress.set_is_complete(has_ended());
+    co_return progress;
+  }
   const SupervisorPtr supervisor = find_supervisor(request.timeline());
   const auto primary = supervisor ? supervisor->get_primary() : nullptr;
   if (!primary || !primary->is_serving() || primary->get_term() != Term(request.term())) {
@@ -403,7 +438,6 @@ Task<StatusOr<proto::StopProgress>> AgentService::stop_primary(proto::StopPrimar
   if (request.has_usable_disk_bytes()) conditions.usable_disk_bytes = request.usable_disk_bytes();
   CO_ASSIGN_OR_RETURN(const std::optional<Lsn> stop_lsn,
                       co_await primary->get_clean_stop()->request_stop(drain, conditions));
-  proto::StopProgress progress;
   progress.set_is_complete(stop_lsn.has_value());
   co_return progress;
 }
@@ -434,9 +468,14 @@ Task<StatusOr<proto::ControlStatus>> AgentService::run_on_primary(uint64_t timel
 
 Task<StatusOr<proto::UnloggedRelations>> AgentService::find_unlogged_relations(
     proto::FindUnloggedRelationsRequest request) {
+  proto::UnloggedRelations relations;
+  const TimelineId timeline(request.timeline());
+  if (!supervisors_.contains(timeline) && !context_->node.catalog->find_tenant(timeline)) {
+    relations.set_exist(ending_timelines_.contains(timeline));
+    co_return relations;
+  }
   CO_ASSIGN_OR_RETURN(const proto::ControlStatus status,
                       co_await run_on_primary(request.timeline(), proto::MEASURE_UNLOGGED_RELATIONS));
-  proto::UnloggedRelations relations;
   relations.set_exist(status.has_unlogged_relations());
   co_return relations;
 }

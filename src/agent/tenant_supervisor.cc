@@ -92,6 +92,15 @@ void TenantSupervisor::shut_down(const Status& cause) {
   changed_.notify_all();
 }
 
+std::shared_ptr<Primary> TenantSupervisor::release_unsaved_primary() {
+  std::shared_ptr<Primary>& primary = starting_ && starting_->get_term() ? starting_ : running_;
+  if (!primary || primary->get_end_cause() ||
+      (primary->was_ready() && primary->get_clean_stop()->is_complete()) ||
+      !primary->get_compute()->may_have_unlogged_relations())
+    return nullptr;
+  return std::exchange(primary, nullptr);
+}
+
 Task<> TenantSupervisor::settle_start(Status cause, TimePoint deadline) {
   if (starting_ && !starting_->get_term()) std::exchange(starting_, nullptr)->abandon(cause);
   co_await changed_.wait_until([this] { return !starting_; }, deadline);

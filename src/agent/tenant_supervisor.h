@@ -21,6 +21,8 @@ class TenantSupervisor : public std::enable_shared_from_this<TenantSupervisor> {
   void update_tenant(catalog::TenantPtr tenant);
   /// Kills all computes and stops watching the log, for good.
   void shut_down(const Status& cause);
+  /// Gives up and returns the primary whose end would empty unlogged tables, or null. Call shut_down next.
+  std::shared_ptr<Primary> release_unsaved_primary();
   /// Abandons a start that has not won its election, and waits until `deadline` for one that has: that term
   /// has taken over the state of the previous clean stop.
   Task<> settle_start(Status cause, TimePoint deadline);

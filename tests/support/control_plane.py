@@ -221,6 +221,9 @@ class ControllerCrasher:
         while True:
             if controller in select.select([controller, etcd], [], [])[0]:
                 if not (request := controller.recv(1 << 20)):
+                    # etcd cancels a request whose connection closes before the reply.
+                    while is_write and receive_available_bytes(etcd) is None:
+                        select.select([etcd], [], [])
                     return
                 if self._interceptors and b'"success"' in request and self.OPERATION_PREFIX in request:
                     self._interceptors.pop()(request)

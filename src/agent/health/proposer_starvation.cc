@@ -52,8 +52,9 @@ Task<> cover_proposer_starvation(Context* context, std::shared_ptr<const Compute
     if (!co_await is_starved(proposer_pid)) {
       last_run_time = Clock::now();
     } else if (compute->get_end_cause().ok() && Clock::now() < last_run_time + kMaxStarvationDuration) {
-      *request.mutable_configuration() =
-          context->watcher.find_view(TimelineId(attach.timeline()))->get_configuration();
+      const consensus::QuorumView* view = context->watcher.find_view(TimelineId(attach.timeline()));
+      if (view == nullptr) co_return;
+      *request.mutable_configuration() = view->get_configuration();
       for (const proto::NodeAddress& keeper : consensus::list_keepers(request.configuration()))
         spawn(context->node.executor, send_heartbeat(context->node.client.get(), keeper.address(), request));
     }

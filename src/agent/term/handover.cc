@@ -12,6 +12,9 @@ constexpr Duration kHandoverTimeout = 10s;
 constexpr Duration kCrashHandoverTimeout = 1s;
 /// Exceeds the lease of a stop in another mode.
 constexpr Duration kBlockedStopTimeout = 5s;
+constexpr Duration kReadinessCheckInterval = 10ms;
+/// No new transaction may commit on a timeline that has left the catalog.
+constexpr consensus::DrainOptions kImmediateDrain{.timeout = 1ms};
 constexpr Duration kAccessCheckInterval = 2s;
 constexpr Duration kAccessCheckTimeout = 2s;
 /// Exceeds the time in which a successor takes over, so that the further check delays no handover.
@@ -59,6 +62,30 @@ Task<std::optional<proto::NodeAddress>> find_successor_with_memory(node::Node* n
   const auto best_reply = std::ranges::max_element(replies, {}, get_size_bytes);
   if (best_reply == replies.end() || get_size_bytes(*best_reply) < buffers_bytes) co_return std::nullopt;
   co_return successors[best_reply - replies.begin()];
+}
+
+/// Until `process_deadline`, a stop that a busy process has prevented is repeated.
+Task<Status> run_final_stop(std::shared_ptr<const Primary> primary, consensus::DrainOptions drain,
+                            TimePoint process_deadline) {
+  const std::shared_ptr<CleanStop> clean_stop = primary->get_clean_stop();
+  for (TimePoint deadline = Clock::now() + kBlockedStopTimeout; primary->is_serving();) {
+    const StatusOr<std::optional<Lsn>> stop_lsn =
+        co_await clean_stop->request_stop(drain, {.is_final = true});
+    if (absl::IsDataLoss(stop_lsn.status()) && Clock::now() < process_deadline) {
+      deadline = Clock::now() + kBlockedStopTimeout;
+      // The failed stop resumes the compute first.
+      co_await sleep_for(CleanStop::kReplyDelay);
+      continue;
+    }
+    // A suspension may have stopped the compute meanwhile.
+    if (!stop_lsn.ok()) co_return clean_stop->is_complete() ? OkStatus() : stop_lsn.status();
+    if (*stop_lsn) co_return OkStatus();
+    // An earlier stop that cannot resume blocks this one.
+    if (!clean_stop->is_in_progress() && Clock::now() >= deadline)
+      co_return absl::UnavailableError("the compute does not respond");
+    if (clean_stop->is_in_progress()) deadline = Clock::now() + kBlockedStopTimeout;
+  }
+  co_return clean_stop->is_complete() ? OkStatus() : absl::UnavailableError("its term ended first");
 }
 
 }  // namespace
@@ -110,24 +137,16 @@ Task<Status> stop_primary_cleanly(node::Node* node, std::shared_ptr<const Primar
                                   std::string reason, Duration process_timeout) {
   const TimePoint process_deadline = Clock::now() + process_timeout;
   co_await hand_over_primary(node, primary, std::move(reason), consensus::kForcedDrain);
-  const std::shared_ptr<CleanStop> clean_stop = primary->get_clean_stop();
-  for (TimePoint deadline = Clock::now() + kBlockedStopTimeout; primary->is_serving();) {
-    const StatusOr<std::optional<Lsn>> stop_lsn = co_await clean_stop->request_stop(consensus::kForcedDrain);
-    if (absl::IsDataLoss(stop_lsn.status()) && Clock::now() < process_deadline) {
-      deadline = Clock::now() + kBlockedStopTimeout;
-      // The failed stop resumes the compute first.
-      co_await sleep_for(CleanStop::kReplyDelay);
-      continue;
-    }
-    // A suspension may have stopped the compute meanwhile.
-    if (!stop_lsn.ok()) co_return clean_stop->is_complete() ? OkStatus() : stop_lsn.status();
-    if (*stop_lsn) co_return OkStatus();
-    // An earlier stop that cannot resume blocks this one.
-    if (!clean_stop->is_in_progress() && Clock::now() >= deadline)
-      co_return absl::UnavailableError("the compute does not respond");
-    if (clean_stop->is_in_progress()) deadline = Clock::now() + kBlockedStopTimeout;
+  co_return co_await run_final_stop(primary, consensus::kForcedDrain, process_deadline);
+}
+
+Task<Status> stop_primary_of_ended_timeline(std::shared_ptr<const Primary> primary) {
+  for (const TimePoint deadline = Clock::now() + kHandoverTimeout; !primary->was_ready();
+       co_await sleep_for(kReadinessCheckInterval)) {
+    if (primary->get_end_cause() || Clock::now() >= deadline)
+      co_return absl::UnavailableError("the primary did not become ready");
   }
-  co_return clean_stop->is_complete() ? OkStatus() : absl::UnavailableError("its term ended first");
+  co_return co_await run_final_stop(primary, kImmediateDrain, Clock::now());
 }
 
 Task<> watch_pageserver_access(node::Node* node, std::shared_ptr<const Primary> primary,

@@ -21,6 +21,9 @@ Task<> hand_over_primary(node::Node* node, std::shared_ptr<const Primary> primar
 Task<Status> stop_primary_cleanly(node::Node* node, std::shared_ptr<const Primary> primary,
                                   std::string reason, Duration process_timeout);
 
+/// Stops a primary cleanly whose timeline has left the catalog. One that is starting first becomes ready.
+Task<Status> stop_primary_of_ended_timeline(std::shared_ptr<const Primary> primary);
+
 /// Runs until `primary` ends, and hands it over if this machine reaches no page server but a
 /// successor does. An outage of the page servers themselves causes no swap. `report_access` gets OK after
 /// each successful check, and the error of a lasting failure that no handover has ended.

@@ -358,15 +358,16 @@ proto::Writer Primary::describe_writer() const {
 
 void Primary::republish_writer() {
   // A keeper that missed the publication learns the term from the compute, which says STARTING.
-  const consensus::QuorumView& view = *context_.watcher.find_view(TimelineId(tenant_->timeline()));
-  for (const proto::NodeAddress& keeper : consensus::list_keepers(view.get_configuration())) {
-    const proto::LogState* state = view.find_eligible_state(keeper.id());
+  const consensus::QuorumView* view = context_.watcher.find_view(TimelineId(tenant_->timeline()));
+  if (view == nullptr) return;
+  for (const proto::NodeAddress& keeper : consensus::list_keepers(view->get_configuration())) {
+    const proto::LogState* state = view->find_eligible_state(keeper.id());
     if (state == nullptr || state->term() != get_writer().term() || state->writer().term() != state->term() ||
         state->writer().phase() != proto::Writer::STARTING) {
       continue;
     }
     proto::AttachRequest request = driver_->get_sequence().get_attach_request();
-    *request.mutable_configuration() = view.get_configuration();
+    *request.mutable_configuration() = view->get_configuration();
     spawn(context_.node.executor,
           send_attach_request(context_.node.client->get_credential(), keeper.address(), std::move(request)));
   }

@@ -77,8 +77,7 @@ class ClusterEnvironment : public OperationEnvironment {
       case Effect::kSaveUnloggedRelations:
         return save_unlogged_relations(cluster_, *records->tenant, observations);
       case Effect::kStopWriters:
-        return operation.has_deletion() ? seal_deleted_log(cluster_, operation.previous_record())
-                                        : stop_replaced_writers(cluster_, records, observations);
+        return stop_writers(records, observations);
       case Effect::kAdvanceEndedTimelines:
         return advance_ended_timelines(cluster_, records);
       case Effect::kAwaitOptions:
@@ -91,6 +90,15 @@ class ClusterEnvironment : public OperationEnvironment {
   }
 
  private:
+  Task<Status> stop_writers(const Records* records, Observations* observations) {
+    const proto::Operation& operation = records->operation;
+    // The result is missing after a takeover, and after the stop has expired.
+    if (!operation.has_recovery() && !observations->results.contains(Effect::kSaveUnloggedRelations))
+      co_await save_unlogged_relations_before_sealing(cluster_, operation.previous_record());
+    co_return co_await (operation.has_deletion() ? seal_deleted_log(cluster_, operation.previous_record())
+                                                 : stop_replaced_writers(cluster_, records, observations));
+  }
+
   Task<Status> plan_operation(const Records* records, Observations* observations) {
     const proto::Operation& operation = records->operation;
     if (operation.has_creation()) return plan_creation(cluster_, records, observations);

@@ -3,6 +3,7 @@
 #include "common/crypto.h"
 #include "controller/tenant/deletion_records.h"
 #include "controller/tenant/tenant_flush.h"
+#include "controller/tenant/unlogged_relations.h"
 #include "log_client/wal_archive.h"
 
 namespace baton::controller {
@@ -67,10 +68,15 @@ Task<StatusOr<SurvivingWal>> decode_history_end(Cluster* cluster, proto::History
   co_return wal;
 }
 
+Task<StatusOr<SurvivingWal>> seal_retained_log(Cluster* cluster, TenantRecord tenant) {
+  co_await save_unlogged_relations_before_sealing(cluster, tenant);
+  co_return co_await seal_log(cluster, tenant);
+}
+
 }  // namespace
 
 Task<StatusOr<proto::Deletion>> store_history_end(Cluster* cluster, TenantRecord tenant) {
-  CO_ASSIGN_OR_RETURN(SurvivingWal wal, co_await seal_log(cluster, tenant));
+  CO_ASSIGN_OR_RETURN(SurvivingWal wal, co_await seal_retained_log(cluster, tenant));
   CO_RETURN_IF_ERROR(co_await upload_log(cluster, tenant, wal.committed_lsn));
   CO_ASSIGN_OR_RETURN(wal, co_await include_archived_wal(cluster, TimelineId(tenant.timeline()), wal));
   co_return co_await extend_history_end(cluster, std::move(tenant), std::move(wal));
@@ -102,7 +108,7 @@ Task<StatusOr<proto::Deletion>> extend_history_end(Cluster* cluster, TenantRecor
 Task<StatusOr<SurvivingWal>> read_history_end(Cluster* cluster, TenantRecord tenant) {
   proto::HistoryEnd end = tenant.history_end();
   if (end.lsn() == 0) {
-    StatusOr<SurvivingWal> wal = co_await seal_log(cluster, tenant);
+    StatusOr<SurvivingWal> wal = co_await seal_retained_log(cluster, tenant);
     if (wal.ok()) co_return co_await include_archived_wal(cluster, TimelineId(tenant.timeline()), *wal);
     // Another request may have stored the end and deleted the log.
     CO_ASSIGN_OR_RETURN(const auto deletion, co_await read_deletion(cluster, tenant));

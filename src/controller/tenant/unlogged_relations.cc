@@ -95,4 +95,9 @@ Task<Status> save_unlogged_relations(Cluster* cluster, proto::TenantRecord tenan
   co_return OkStatus();
 }
 
+Task<> save_unlogged_relations_before_sealing(Cluster* cluster, proto::TenantRecord tenant) {
+  Observations observations;
+  (co_await save_unlogged_relations(cluster, std::move(tenant), &observations)).IgnoreError();
+}
+
 }  // namespace baton::controller

@@ -11,4 +11,8 @@ namespace baton::controller {
 Task<Status> save_unlogged_relations(Cluster* cluster, proto::TenantRecord tenant,
                                      Observations* observations);
 
+/// The same for a timeline that has left the catalog, where no further primary starts. Its log must not be
+/// sealed earlier, because the commit step may have followed the expiry of the previous stop.
+Task<> save_unlogged_relations_before_sealing(Cluster* cluster, proto::TenantRecord tenant);
+
 }  // namespace baton::controller
