@@ -14,5 +14,4 @@ to a nearly full disk may have to be repeated.
 
 **Test.** `test_space_for_unlogged_tables_is_offered_to_only_one_tenant` in `tests/integration/swaps/test_disk_isolation.py`. It failed without the fix.
 
-**Open.** An independent tester (a model) of this fix reproduced that refusal, and a table that outgrows the check during the drain of sessions:
-`concurrent-swap-refused-despite-free-disk` and `unlogged-table-grown-during-swap-is-unreadable` in `tests/known_issues`.
+**Later.** The successor now [reserves the exact size](concurrent-swap-refused-despite-free-disk.md), which is [checked again](unlogged-table-grown-during-swap-is-unreadable.md) after the drain of sessions.

@@ -9,7 +9,7 @@
 **Fix.** The controller renews the stop until its attempt ends, also stops a primary that starts meanwhile, and repeats the step if a renewal is late.
 If the outcome of its write is unknown, it goes on until another attempt has taken over, for at most 60 s.
 
-**Cost.** A tenant with unlogged tables is unavailable while its deletion or restore waits for etcd, up to about 70 s. A write that etcd applies later than that, or after its
-controller has died, still ends a restarted primary as a crash.
+**Cost.** A tenant with unlogged tables is unavailable while its deletion or restore waits for etcd, up to about 70 s.
+An [even later write](commit-after-expired-stop-empties-unlogged-tables.md) needs a further stop.
 
 **Test.** `tests/integration/tenants/test_history_end_during_etcd_pause.py`. It failed without the fix.

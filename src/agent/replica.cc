@@ -27,9 +27,12 @@ constexpr int kMaxReplayStartCount = 3;
 /// Limits the checkpoints for a replica that fails for another reason.
 constexpr Duration kCheckpointRequestInterval = 1min;
 constexpr Duration kCheckpointRequestTimeout = 2s;
+constexpr int kDefaultMaxLocksPerTransaction = 64;
 
+/// Of the PrimaryLimits, only max_locks_per_transaction has PostgreSQL's default, which `parameters` omits.
 double get_numeric_value(const catalog::Parameters& parameters, const std::string& name) {
-  return parameters.contains(name) ? std::strtod(parameters.at(name).c_str(), nullptr) : 0;
+  if (parameters.contains(name)) return std::strtod(parameters.at(name).c_str(), nullptr);
+  return name == "max_locks_per_transaction" ? kDefaultMaxLocksPerTransaction : 0;
 }
 
 /// A started replica would wait for this WAL, while the next attempt gets a later checkpoint.
@@ -248,7 +251,7 @@ bool Replica::exceeds_changed_setting() const {
   const catalog::Parameters parameters = catalog::get_effective_parameters(*tenant_);
   return !has_tried_lower_limits_ && std::ranges::any_of(limits_, [&](const auto& limit) {
     const auto& [name, minimum] = limit;
-    return parameters.contains(name) && get_numeric_value(parameters, name) < minimum &&
+    return get_numeric_value(parameters, name) < minimum &&
            get_numeric_value(parameters, name) != get_numeric_value(previous_parameters, name);
   });
 }

@@ -434,11 +434,13 @@ Task<StatusOr<proto::StopProgress>> AgentService::stop_primary(proto::StopPrimar
   }
   const consensus::DrainOptions drain{std::chrono::milliseconds(request.drain_timeout_ms()),
                                       request.is_optional()};
-  CleanStop::Conditions conditions{.is_final = request.is_final()};
+  CleanStop::Conditions conditions{.can_increase_disk_bytes = request.can_increase_disk_bytes(),
+                                   .is_final = request.is_final()};
   if (request.has_usable_disk_bytes()) conditions.usable_disk_bytes = request.usable_disk_bytes();
   CO_ASSIGN_OR_RETURN(const std::optional<Lsn> stop_lsn,
                       co_await primary->get_clean_stop()->request_stop(drain, conditions));
   progress.set_is_complete(stop_lsn.has_value());
+  progress.set_required_disk_bytes(primary->get_clean_stop()->get_required_disk_bytes());
   co_return progress;
 }
 

@@ -50,9 +50,17 @@ Task<StatusOr<std::optional<Lsn>>> CleanStop::request_stop(Mode mode, Conditions
   if (!attempt_) CO_RETURN_IF_ERROR(compute_->get_end_cause());
   const std::shared_ptr<Attempt> attempt = attempt_ ? attempt_ : std::make_shared<Attempt>(mode, conditions);
   attempt->lease_expiry = deadline + kLeaseDuration;
+  if (conditions.usable_disk_bytes && attempt->conditions.usable_disk_bytes) {
+    attempt->conditions.usable_disk_bytes = conditions.usable_disk_bytes;
+    attempt->conditions.can_increase_disk_bytes = conditions.can_increase_disk_bytes;
+    if (!attempt->awaits_disk_space()) changed_.notify_all();
+  }
   if (!std::exchange(attempt_, attempt)) spawn(context_.node.executor, run_attempt(self));
-  if (!co_await changed_.wait_until([&] { return attempt->result.has_value(); }, deadline))
-    co_return std::nullopt;
+  const auto can_reply = [&] {
+    return attempt->result || (conditions.can_increase_disk_bytes && attempt->awaits_disk_space());
+  };
+  co_await changed_.wait_until(can_reply, deadline);
+  if (!attempt->result) co_return std::nullopt;
   attempt->has_notified_successor = mode && attempt->result->ok();
   co_return *attempt->result;
 }
@@ -102,26 +110,31 @@ bool CleanStop::is_waiting_for_keepers() const {
   return Clock::now() < attempt_->quorum_failure_time + context_.hang_timeout;
 }
 
-Task<Status> CleanStop::check_successor_disk(proto::ControlStatus measurement, uint64_t successor_bytes) {
-  uint64_t required_bytes = measurement.unlogged_bytes();
-  if (required_bytes + measurement.remote_unlogged_bytes() <= successor_bytes) co_return OkStatus();
-  // What does not fit on this machine either is no reason to stay.
-  required_bytes += std::min(
-      measurement.remote_unlogged_bytes(), co_await run_blocking(context_.node.blocking_executor, [this] {
-        return measure_usable_disk_bytes(context_.computes_directory, context_.min_free_disk_bytes);
-      }));
-  if (required_bytes <= successor_bytes) co_return OkStatus();
+Task<Status> CleanStop::check_successor_disk(proto::ControlStatus measurement) {
+  Attempt& attempt = *attempt_;
+  uint64_t remote_bytes = measurement.remote_unlogged_bytes();
+  if (measurement.unlogged_bytes() + remote_bytes > attempt.conditions.usable_disk_bytes) {
+    // What does not fit on this machine either is no reason to stay.
+    remote_bytes = std::min(remote_bytes, co_await run_blocking(context_.node.blocking_executor, [this] {
+                              return measure_usable_disk_bytes(context_.computes_directory,
+                                                               context_.min_free_disk_bytes);
+                            }));
+  }
+  attempt.required_disk_bytes = measurement.unlogged_bytes() + remote_bytes;
+  changed_.notify_all();
+  co_await changed_.wait_until([&] { return !attempt.awaits_disk_space(); }, attempt.lease_expiry);
+  if (!attempt.lacks_disk_space()) co_return OkStatus();
   co_return make_error(StatusCode::kResourceExhausted,
                        "the unlogged tables need {} MiB, but the successor's disk has only {} MiB for them",
-                       (required_bytes + kMiB - 1) / kMiB, successor_bytes / kMiB);
+                       (attempt.required_disk_bytes + kMiB - 1) / kMiB,
+                       attempt.conditions.usable_disk_bytes.value_or(0) / kMiB);
 }
 
 Task<StatusOr<Lsn>> CleanStop::stop_compute(Mode mode, Conditions conditions) {
   const bool is_final = mode && (conditions.is_final || context_.is_stopping);
   CO_ASSIGN_OR_RETURN(const proto::ControlStatus measurement,
                       co_await measure_stoppable_compute(&connection_, is_final && !has_pause_failed_));
-  if (conditions.usable_disk_bytes)
-    CO_RETURN_IF_ERROR(co_await check_successor_disk(measurement, *conditions.usable_disk_bytes));
+  if (conditions.usable_disk_bytes) CO_RETURN_IF_ERROR(co_await check_successor_disk(measurement));
   if (measurement.unlogged_bytes() > kMaxOptionalUnloggedBytes && (!mode || mode->is_optional)) {
     co_return make_error(StatusCode::kResourceExhausted, "the unlogged relations in use exceed {} MiB",
                          kMaxOptionalUnloggedBytes / kMiB);
@@ -136,6 +149,12 @@ Task<StatusOr<Lsn>> CleanStop::stop_compute(Mode mode, Conditions conditions) {
       [&] { return Clock::now() < flush_deadline || is_waiting_for_keepers(); }, /*is_suspension=*/!mode);
   if (absl::IsAborted(drain_status)) co_return absl::FailedPreconditionError(drain_status.message());
   CO_RETURN_IF_ERROR(drain_status);
+  if (conditions.usable_disk_bytes) {
+    // The transactions that ended during the drain may have enlarged the relations.
+    CO_ASSIGN_OR_RETURN(const proto::ControlStatus drained_measurement,
+                        co_await connection_.run_control_command(proto::MEASURE_UNLOGGED_RELATIONS));
+    CO_RETURN_IF_ERROR(co_await check_successor_disk(drained_measurement));
+  }
   has_sent_stop_ = true;
   const proto::ControlCommand command =
       is_final ? proto::STOP_CLEANLY_BEFORE_END : (mode ? proto::STOP_CLEANLY : proto::STOP_CLEANLY_IF_IDLE);

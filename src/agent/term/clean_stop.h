@@ -16,9 +16,11 @@ class CleanStop : public std::enable_shared_from_this<CleanStop> {
   /// Unset for a suspension, which stops only a compute without active sessions.
   using Mode = std::optional<consensus::DrainOptions>;
 
-  /// As in proto::StopPrimaryRequest. They apply if the request begins a stop.
+  /// As in proto::StopPrimaryRequest. is_final applies if the request begins a stop, and the latest offer
+  /// of disk space replaces earlier ones.
   struct Conditions {
     std::optional<uint64_t> usable_disk_bytes;
+    bool can_increase_disk_bytes;
     bool is_final;
   };
 
@@ -32,6 +34,11 @@ class CleanStop : public std::enable_shared_from_this<CleanStop> {
   /// a busy process keeps the compute from saving its unlogged relations, and ResourceExhausted that they are
   /// too large.
   Task<StatusOr<std::optional<Lsn>>> request_stop(Mode mode, Conditions conditions = {});
+
+  /// Returns what the unlogged relations needed at the current stop's last check of the successor's disk.
+  [[nodiscard]] uint64_t get_required_disk_bytes() const {
+    return attempt_ ? attempt_->required_disk_bytes : 0;
+  }
 
   /// Whether a stop has begun and has neither finished nor stalled.
   [[nodiscard]] bool is_in_progress() const { return attempt_ && !attempt_->result; }
@@ -48,12 +55,20 @@ class CleanStop : public std::enable_shared_from_this<CleanStop> {
     bool has_notified_successor = false;
     /// When a request to a quorum of keepers last failed.
     TimePoint quorum_failure_time;
+    uint64_t required_disk_bytes = 0;
+
+    [[nodiscard]] bool lacks_disk_space() const {
+      return required_disk_bytes > conditions.usable_disk_bytes.value_or(UINT64_MAX);
+    }
+    [[nodiscard]] bool awaits_disk_space() const {
+      return lacks_disk_space() && conditions.can_increase_disk_bytes;
+    }
   };
 
   static Task<> run_attempt(std::shared_ptr<CleanStop> self);
   static Task<> watch_keepers(std::shared_ptr<CleanStop> self, std::shared_ptr<Attempt> attempt);
   Task<StatusOr<Lsn>> stop_compute(Mode mode, Conditions conditions);
-  Task<Status> check_successor_disk(proto::ControlStatus measurement, uint64_t successor_bytes);
+  Task<Status> check_successor_disk(proto::ControlStatus measurement);
   Task<Status> resume_compute();
   [[nodiscard]] bool is_waiting_for_keepers() const;
   Status handle_stall(int interval_count);

@@ -31,7 +31,7 @@ uint64_t measure_uncommitted_bytes(const fs::path& computes_directory, uint64_t 
 
 DiskReservation::~DiskReservation() { total_released_bytes += size_bytes_; }
 
-Task<bool> DiskReservation::increase_size() {
+Task<bool> DiskReservation::increase_size(std::optional<uint64_t> required_bytes) {
   // The measurement can miss a primary whose reservation ends during it.
   const uint64_t earlier_released_bytes = total_released_bytes;
   const uint64_t uncommitted_bytes = co_await run_blocking(context_.node.blocking_executor, [this] {
@@ -39,8 +39,11 @@ Task<bool> DiskReservation::increase_size() {
   });
   const uint64_t free_bytes =
       uncommitted_bytes - std::min(uncommitted_bytes, total_reserved_bytes - earlier_released_bytes);
-  const uint64_t added_bytes =
-      std::min(free_bytes, std::max({size_bytes_, free_bytes / kInitialSizeDivisor, kMinSizeBytes}));
+  const uint64_t requested_bytes =
+      required_bytes ? *required_bytes - std::min(*required_bytes, size_bytes_)
+                     : std::max({size_bytes_, free_bytes / kInitialSizeDivisor, kMinSizeBytes});
+  const uint64_t added_bytes = std::min(free_bytes, requested_bytes);
+  is_exhausted_ = added_bytes < requested_bytes;
   size_bytes_ += added_bytes;
   total_reserved_bytes += added_bytes;
   co_return added_bytes > 0;

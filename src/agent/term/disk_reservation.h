@@ -13,14 +13,18 @@ class DiskReservation {
   DiskReservation(const DiskReservation&) = delete;
   ~DiskReservation();
 
-  /// Only the predecessor knows the required size, so the first call reserves a small part of the uncommitted
-  /// space, and each further one doubles it. Returns false if no space is left.
-  Task<bool> increase_size();
+  /// Reserves up to `required_bytes` in total, which only the predecessor knows. Without it, the first call
+  /// reserves a small part of the uncommitted space, and each further one doubles it. Returns false if no
+  /// space is left.
+  Task<bool> increase_size(std::optional<uint64_t> required_bytes = std::nullopt);
+  /// Whether the last increase was limited by the free space.
+  [[nodiscard]] bool is_exhausted() const { return is_exhausted_; }
   [[nodiscard]] uint64_t get_size_bytes() const { return size_bytes_; }
 
  private:
   const Context& context_;
   uint64_t size_bytes_ = 0;
+  bool is_exhausted_ = false;
 };
 
 }  // namespace baton::agent

@@ -27,7 +27,7 @@ bool has_term_ended(const consensus::QuorumView& view, Term term) {
 
 /// Returns whether the stop is complete.
 Task<StatusOr<bool>> request_stop(Context* context, TimelineId timeline, Term replaces_term,
-                                  consensus::DrainOptions drain, uint64_t usable_disk_bytes) {
+                                  consensus::DrainOptions drain, DiskReservation* disk_reservation) {
   const consensus::QuorumView* view = context->watcher.find_view(timeline);
   const proto::Writer* writer = view == nullptr ? nullptr : consensus::find_ready_writer(*view);
   if (writer == nullptr || Term(writer->term()) > replaces_term)
@@ -40,12 +40,16 @@ Task<StatusOr<bool>> request_stop(Context* context, TimelineId timeline, Term re
   request.set_drain_timeout_ms(to_milliseconds(drain.timeout));
   request.set_is_optional(drain.is_optional);
   // A local predecessor frees its files, and an urgent swap goes on after a refusal.
-  if (writer->agent_id() != context->node.get_id() && drain.timeout > consensus::kUrgentDrain.timeout)
-    request.set_usable_disk_bytes(usable_disk_bytes);
+  if (writer->agent_id() != context->node.get_id() && drain.timeout > consensus::kUrgentDrain.timeout) {
+    request.set_usable_disk_bytes(disk_reservation->get_size_bytes());
+    request.set_can_increase_disk_bytes(!disk_reservation->is_exhausted());
+  }
   CO_ASSIGN_OR_RETURN(const auto progress,
                       co_await context->node.client->call<proto::StopProgress>(
                           agent->node().address(), request,
                           std::min(CleanStop::kReplyDelay + drain.timeout, kRequestTimeout)));
+  if (request.can_increase_disk_bytes() && progress.required_disk_bytes() > request.usable_disk_bytes())
+    co_await disk_reservation->increase_size(progress.required_disk_bytes());
   co_return progress.is_complete();
 }
 
@@ -84,7 +88,7 @@ Task<StatusOr<Term>> stop_predecessor(Context* context, catalog::TenantPtr tenan
     if (drain == consensus::kUrgentDrain)
       urgent_deadline = std::min(urgent_deadline, Clock::now() + 3 * drain.timeout);
     const StatusOr<bool> is_complete =
-        co_await request_stop(context, timeline, term, drain, disk_reservation->get_size_bytes());
+        co_await request_stop(context, timeline, term, drain, disk_reservation);
     if (is_complete.ok()) {
       if (*is_complete) break;
       continue;
@@ -94,7 +98,10 @@ Task<StatusOr<Term>> stop_predecessor(Context* context, catalog::TenantPtr tenan
     if (view == nullptr) co_return error;
     if (drain.timeout <= consensus::kUrgentDrain.timeout) break;
     if (has_term_ended(*view, term)) co_return Term();
-    if (absl::IsResourceExhausted(error) && co_await disk_reservation->increase_size()) continue;
+    // An agent of an earlier release refuses without required_disk_bytes.
+    if (absl::IsResourceExhausted(error) && !disk_reservation->is_exhausted() &&
+        co_await disk_reservation->increase_size())
+      continue;
     if (drain.is_optional || absl::IsDataLoss(error) || absl::IsResourceExhausted(error)) co_return error;
 
     if (retry_deadline == TimePoint::max()) {

@@ -138,10 +138,11 @@ def test_swap_to_a_disk_without_space_for_the_unlogged_tables_is_refused(cluster
     assert cluster.query("SELECT count(*) FROM stock", name="writer") == [(20000,)]
 
 
-def create_stock(cluster, name):
-    """Creates an unlogged table of 23 MiB on agent-2."""
+def create_stock(cluster, name, row_count=20000):
+    """Creates an unlogged table on agent-2. By default, it has 23 MiB."""
     cluster.run("tenant", "swap", name, "--agent=agent-2")
-    cluster.query("CREATE UNLOGGED TABLE stock AS SELECT repeat('x', 1000) FROM generate_series(1, 20000)", name=name)
+    rows = f"SELECT repeat('x', 1000) FROM generate_series(1, {row_count})"
+    cluster.query(f"CREATE UNLOGGED TABLE stock AS {rows}", name=name)
 
 
 @pytest.mark.parametrize("statement", ["DROP TABLE stock", "TRUNCATE stock"])
@@ -171,6 +172,45 @@ def test_space_for_unlogged_tables_is_offered_to_only_one_tenant(cluster, disk, 
     assert len(errors) <= worker_count
     for name in names:
         assert cluster.query("SELECT count(*) FROM stock", name=name) == [(20000,)]
+
+
+@contextlib.contextmanager
+def delay_swap(cluster, disk, free_megabytes):
+    """Yields a connection whose open transaction delays a swap of `writer` to agent-1, and the command's future."""
+    wait_until(lambda: not list(disk.glob("computes/*/base")), "the removal of the previous data directories")
+    leave_free_space(disk, free_megabytes)
+    with ThreadPoolExecutor(1) as executor, cluster.connect("writer") as connection:
+        connection.execute("BEGIN; UPDATE stock SET repeat = '' WHERE false")
+        swap = executor.submit(cluster.run, "tenant", "swap", "writer", "--agent=agent-1", check=False)
+        wait_until(lambda: swap.done() or list(disk.glob("computes/*/base")), "the prestart")
+        # The start of the drain is not observable. If it is later, the expected results are the same.
+        time.sleep(0.7)
+        yield connection, swap
+        # The drain interrupts the transaction after 5 s.
+        with contextlib.suppress(psycopg.Error):
+            connection.execute("COMMIT")
+
+
+@pytest.mark.parametrize("free_megabytes, expected_agent", [(55, "agent-2"), (86, "agent-1")])
+def test_unlogged_table_that_grows_during_the_drain(cluster, disk, free_megabytes, expected_agent):
+    cluster.run("tenant", "swap", "main", "--agent=agent-2")
+    create_stock(cluster, "writer", row_count=0)
+    with delay_swap(cluster, disk, free_megabytes) as (connection, swap):
+        connection.execute("INSERT INTO stock SELECT repeat('x', 1000) FROM generate_series(1, 20000); COMMIT")
+    assert cluster.wait_for_primary("writer")["primary"]["agent"] == expected_agent
+    assert ("the unlogged tables need 23 MiB" in swap.result().stderr) == (expected_agent == "agent-2")
+    assert cluster.query("SELECT count(*) FROM stock", name="writer") == [(20000,)]
+
+
+def test_concurrent_swaps_reserve_only_the_size_of_their_unlogged_tables(cluster, disk):
+    create_stock(cluster, "writer", row_count=15000)
+    create_stock(cluster, "main", row_count=4000)
+    # The tables have 17 and 5 MiB, and 34 MiB are usable.
+    with delay_swap(cluster, disk, free_megabytes=82) as (_, swap):
+        cluster.run("tenant", "swap", "main", "--agent=agent-1")
+    assert swap.result().returncode == 0, swap.result().stderr
+    for name, row_count in (("writer", 15000), ("main", 4000)):
+        assert cluster.query("SELECT count(*) FROM stock", name=name) == [(row_count,)]
 
 
 def test_primary_whose_initial_files_do_not_fit_moves_to_another_agent(cluster, disk):

@@ -26,6 +26,16 @@ def test_replica_gets_lowered_limits(shared_cluster):
         assert cluster.query(f"SHOW {name}", name="lowered", replica=True) == [(value,)]
 
 
+def test_replica_gets_the_default_of_a_limit_that_is_reset(shared_cluster):
+    cluster, name = shared_cluster, "max_locks_per_transaction"
+    cluster.create_tenant("defaulted", "--replicas=1", settings={name: "200"})
+    assert cluster.query(f"SHOW {name}", name="defaulted", replica=True) == [("200",)]
+    # The first reset lowers the limit, and the second one raises it.
+    for argument, expected in ((f"--reset={name}", "64"), (f"{name}=32", "32"), (f"--reset={name}", "64")):
+        cluster.run("tenant", "set", "defaulted", argument)
+        assert cluster.query(f"SHOW {name}", name="defaulted", replica=True) == [(expected,)]
+
+
 @pytest.mark.parametrize("setting", ["max_connections=200000", "max_locks_per_transaction=100000"])
 def test_capacity_that_no_start_could_initialize_is_refused(shared_cluster, setting):
     result = shared_cluster.run("tenant", "set", "main", setting, check=False)
