@@ -32,3 +32,4 @@ cancel request, and the uncanceled `BEGIN` changes no data.
 
 `test_cancel_spares_a_begin_that_waits_for_a_backend` in `tests/integration/proxy/test_cancel_requests.py`, which failed
 without the fix.
+`test_begin_that_waits_for_a_backend_can_be_canceled` in `tests/known_issues/test_open_bugs.py` shows the cost.

@@ -18,8 +18,7 @@ compute, directly behind that input.
 - The proxy treated a sent cancel as consumed at any reply, so a crash lost it and the canceled write committed. It now stays pending behind a reply that
   comes from the WAL or had arrived before the cancel was sent.
 
-**Cost.** A cancel that was sent to a compute is not repeated on its successor once that compute has sent another request's reply. If a statement
-catches a cancel and commits, and a crash loses its reply, the cancel also interrupts the next request that preceded it. A compute of 0.2.0 still drops a cancel
+**Cost.** A crash could still [lose or double a cancel](cancel-repeated-wrongly-after-crash.md). A compute of 0.2.0 still drops a cancel
 behind a pipeline's `BEGIN`.
 
 **Test.** `test_cancel_interrupts_one_statement_of_a_pipeline` and `test_cancel_reaches_the_statement_behind_an_unrelated_error` in

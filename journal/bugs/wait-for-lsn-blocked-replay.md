@@ -22,6 +22,12 @@ open cursor, needs its snapshot and can still conflict, like any query.
 
 The first version did not recognize the call under `EXECUTE` or `LIMIT`, as a tester (a model) found.
 
+## Still open
+
+In those other forms, the snapshot is in use after the call, so giving it up could return wrong rows. Replay cannot pass it either. The call could fail at once
+instead of at its timeout, but only the startup process knows for whom it waits, and that needs a further patch of PostgreSQL, which was not attempted.
+`test_wait_for_lsn_in_a_function_does_not_delay_replay` in `tests/known_issues/test_open_session_bugs.py` shows it. The default `hot_standby_feedback` makes it rare.
+
 ## Cost
 
 None.

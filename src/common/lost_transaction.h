@@ -43,7 +43,14 @@ inline constexpr std::string_view kSlotResultKey = "^";
 /// alone looks like a part of the compute's shutdown, after which the proxy would continue the session.
 inline constexpr std::string_view kTerminationKey = "#";
 
-/// The request number of a record that says the same in the WAL, in case the link loses that StateUpdate.
+/// The key of a StateUpdate or of a commit record's change that is no entry: the request has consumed a
+/// cancel. It has no value, so a proxy that does not know it erases nothing.
+inline constexpr std::string_view kConsumedCancelKey = "~";
+/// The key of a StateUpdate that answers OpenSession: this compute sends kConsumedCancelKey.
+inline constexpr std::string_view kCancelReportsKey = "+";
+
+/// The request number of a record that repeats kTerminationKey in the WAL, in case the link loses that
+/// update.
 inline constexpr uint64_t kTerminationRequestNumber = UINT64_MAX;
 
 /// The key of a StateUpdate whose one byte has the characteristics of the open transaction block, which

@@ -65,8 +65,10 @@ bool wait_for_credit(SessionSlot& session) {
   const auto has_credit = [&] { return session.sent_bytes < session.send_limit_bytes; };
   if (has_credit()) return true;
   publish_events(Urgency::kImmediate);
+  session.is_awaiting_credit = true;
   wait_until([&] { return has_credit() || session.is_closed || session.is_terminated; },
              WAIT_EVENT_CLIENT_WRITE, ProcessClientWriteInterrupt);
+  session.is_awaiting_credit = false;
   return has_credit();
 }
 

@@ -21,8 +21,9 @@ void Drain::Activity::add_running_transaction(Duration run_time) {
 }
 
 Drain::Action Drain::choose_action(TimePoint now, const Activity& activity) {
-  const bool is_obstructed = (activity.has_immovable_session && !is_forced_) ||
-                             (activity.has_arriving_listener && (!is_forced_ || now < deadline_));
+  const bool is_obstructed =
+      (activity.has_immovable_session && !is_forced_) ||
+      ((activity.has_arriving_listener || activity.has_listener_backlog) && (!is_forced_ || now < deadline_));
   if (is_paused_ && !activity.has_open_transaction() && !is_obstructed) return Action::kHandOver;
   const Duration run_time_limit =
       std::clamp((now - start_time_) / 3, kLongTransactionTime, kMaxLongTransactionTime);

@@ -44,6 +44,8 @@ class Drain {
     bool has_immovable_session = false;
     /// A listener of the previous term waits for its backend. It could not move on to the next term.
     bool has_arriving_listener = false;
+    /// A listener is still sending notifications that its client has not read.
+    bool has_listener_backlog = false;
 
     void add_running_transaction(Duration run_time);
     [[nodiscard]] bool has_open_transaction() const { return max_run_time || has_lock_waiter; }

@@ -266,9 +266,11 @@ void Gateway::flush_links() {
 }
 
 void Gateway::advance_drain() {
+  const bool has_listener_backlog = !is_suspension_ && sessions_.extend_listener_windows();
   if (handover_phase_ == HandoverPhase::kNone) {
     Drain::Activity activity = sessions_.sample_activity();
     activity.has_immovable_session |= is_suspension_ && sessions_.get_status().active_session_count() > 0;
+    activity.has_listener_backlog = has_listener_backlog;
     const Drain::Action action = drain_->choose_action(now_, activity);
     sessions_.set_paused(action == Drain::Action::kPause || action == Drain::Action::kHandOver);
     if (action == Drain::Action::kAbandon) {

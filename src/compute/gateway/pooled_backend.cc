@@ -31,6 +31,7 @@ extern "C" {
 #include "storage/ipc.h"
 #include "storage/procnumber.h"
 #include "tcop/backend_startup.h"
+#include "tcop/late_cancel.h"
 #include "tcop/tcopprot.h"
 #include "utils/memutils.h"
 }
@@ -57,6 +58,9 @@ bool is_statement_cancelable = true;
 bool has_deferred_statistics = false;
 /// The `canceled_input_bytes` of the cancel that was raised during the current message, or 0.
 std::atomic<uint64_t> raised_cancel_bytes = 0;
+/// Whether an earlier message of the current request has consumed a cancel.
+bool has_consumed_cancel = false;
+bool is_consumed_cancel_retained = false;
 
 IndexQueue& get_run_queue() { return shared_state.pools[own_backend->pool_index].run_queue; }
 
@@ -79,8 +83,21 @@ void restore_unprocessed_cancel() {
   if (input_bytes == 0) return;
   raised_cancel_bytes = 0;
   uint64_t expected_bytes = 0;
+  has_consumed_cancel |= !QueryCancelPending;
   if (QueryCancelPending)
     claimed_session->canceled_input_bytes.compare_exchange_strong(expected_bytes, input_bytes);
+}
+
+bool has_request_consumed_cancel() {
+  return has_consumed_cancel ||
+         (raised_cancel_bytes != 0 && (!QueryCancelPending || StatementHasTakenEffect));
+}
+
+void prepare_effect() {
+  require_matched_reply();
+  // Each commit of a procedure would otherwise add the change again.
+  if (has_request_consumed_cancel() && !std::exchange(is_consumed_cancel_retained, true))
+    retain_state_change(kConsumedCancelKey, std::nullopt);
 }
 
 /// The gateway's signal may arrive after this backend has changed sessions, so the slot says what it means.
@@ -97,11 +114,12 @@ void handle_session_signal(int /*signal_number*/) {
 
 void start_request(uint64_t request_number) {
   is_statement_cancelable = true;
+  has_consumed_cancel = is_consumed_cancel_retained = false;
   set_lost_transaction_mode(claimed_session->lost_transaction_mode);
   begin_reply();
   expect_shown_reply(*claimed_session, request_number);
   begin_request({claimed_session->key, request_number, get_retained_reply, is_next_message_sync,
-                 announce_outside_effect, require_matched_reply});
+                 announce_outside_effect, prepare_effect});
 }
 
 void report_state() {
@@ -111,6 +129,7 @@ void report_state() {
 
 void finish_request() {
   cancelable_offset.store(UINT64_MAX, std::memory_order_relaxed);
+  if (has_request_consumed_cancel()) queue_state_update(kConsumedCancelKey, std::nullopt);
   finish_slot_reads();
   report_state();
   if (claimed_session->task == SessionTask::kServe) ++claimed_session->request_number;

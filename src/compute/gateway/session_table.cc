@@ -26,6 +26,10 @@ using session::Pin;
 using namespace std::string_view_literals;
 
 constexpr Duration kDefaultBackendTimeout = 30s;
+/// The limit of Session::extra_credit_bytes, for all sessions together.
+constexpr uint64_t kMaxExtraCreditBytes = 256 * kMiB;
+/// A listener that has not used up its extra credit within this time has no backlog.
+constexpr Duration kExtraCreditTimeout = 500ms;
 constexpr std::string_view kIdleReadyForQuery = "Z\0\0\0\5I"sv;
 
 std::string make_error_response(std::string_view severity, std::string_view sqlstate,
@@ -100,7 +104,9 @@ Status SessionTable::handle_message(Origin origin, const link::Message& message)
     }
     case MessageType::kCredit: {
       ASSIGN_OR_RETURN(const uint64_t credit_bytes, link::parse_number(message.body));
-      slot.send_limit_bytes += credit_bytes;
+      const uint64_t repaid_bytes = std::min(credit_bytes, session.extra_credit_bytes);
+      session.extra_credit_bytes -= repaid_bytes;
+      slot.send_limit_bytes += credit_bytes - repaid_bytes;
       if (credit_bytes == 0) {
         ++slot.acknowledged_effect_count;
         handle_delivered_reply(slot);
@@ -125,6 +131,9 @@ Status SessionTable::handle_message(Origin origin, const link::Message& message)
 Status SessionTable::open_session(Origin origin, const link::Message& message) {
   proto::link::OpenSession request;
   RETURN_IF_ERROR(link::parse_protobuf(message.body, request));
+  if (request.has_ordered_cancels())
+    link::append_state_update(origin.connection->get_batch(), message.session_key,
+                              {kCancelReportsKey, std::nullopt});
   if (const auto entry = sessions_by_key_.find(message.session_key); entry != sessions_by_key_.end()) {
     shared_state.sessions[entry->second->index].request_number = request.next_request_number();
     move_session(*entry->second, origin);
@@ -168,6 +177,7 @@ void SessionTable::move_session(Session& session, Origin origin) {
   cancel_acknowledgements(slot);
   session.origin = origin;
   session.owed_credit_bytes = 0;
+  session.extra_credit_bytes = 0;
   slot.consumed_input_bytes = slot.received_input_bytes = slot.pipelined_input_bytes = 0;
   slot.canceled_input_bytes = 0;
   slot.deadlocked_request_number = kNoRequest;
@@ -209,6 +219,7 @@ SessionTable::Session* SessionTable::create_session(Origin origin, const link::M
   slot.reported_transaction_mode = 0;
   slot.task = is_login ? SessionTask::kReadLogin : SessionTask::kOpen;
   slot.is_in_request = slot.has_input_backlog = slot.is_closed = slot.is_terminated = false;
+  slot.is_awaiting_credit = false;
   slot.read_slot_mask = slot.pipelined_input_bytes = 0;
   slot.lost_request_number = kNoRequest;
   slot.send_limit_bytes = link::kWindowBytes;
@@ -315,6 +326,7 @@ void SessionTable::cancel_queued_request(Session& session) {
   const std::string reply = make_error_response("ERROR", "57014", "canceling statement due to user request");
   slot.sent_bytes += reply.size();
   std::string& batch = session.origin.connection->get_batch();
+  link::append_state_update(batch, session.key, {kConsumedCancelKey, std::nullopt});
   // Otherwise a later Bind would execute the statement from before this request.
   if (drops_unnamed_statement(input)) {
     session::drop_unnamed_statement(slot.handle,
@@ -522,6 +534,32 @@ void SessionTable::set_paused(bool is_paused) {
       schedule_session(*session);
     }
   }
+}
+
+bool SessionTable::extend_listener_windows() {
+  uint64_t total_bytes = 0;
+  for (const Session* session : sessions_by_backend_) {
+    if (session != nullptr) total_bytes += session->extra_credit_bytes;
+  }
+  bool has_backlog = false;
+  for (Session* session : sessions_by_backend_) {
+    if (session == nullptr || session->pin != Pin::kMovableAtHandover ||
+        session->origin.connection == nullptr)
+      continue;
+    SessionSlot& slot = shared_state.sessions[session->index];
+    has_backlog |= now_ < session->extra_credit_time + kExtraCreditTimeout;
+    if (!slot.is_awaiting_credit || total_bytes >= kMaxExtraCreditBytes) continue;
+    has_backlog = true;
+    // The output must not accumulate in this process, where it would delay the link's Handover.
+    if (session->origin.connection->get_pending_output_bytes() > link::kWindowBytes) continue;
+    slot.is_awaiting_credit = false;
+    slot.send_limit_bytes += link::kWindowBytes;
+    session->extra_credit_bytes += link::kWindowBytes;
+    session->extra_credit_time = now_;
+    total_bytes += link::kWindowBytes;
+    BackendTable::request_wakeup(session->backend_index.value());
+  }
+  return has_backlog;
 }
 
 bool SessionTable::flush_notifications() {

@@ -51,6 +51,9 @@ class SessionTable final : Scheduler::Host {
 
   /// While paused, no session starts a transaction.
   void set_paused(bool is_paused);
+  /// Lets each listener that waits for credit send a further window, which its proxy then buffers. Returns
+  /// whether one of them may have more to send.
+  bool extend_listener_windows();
   /// Makes each idle listener send its last notifications, as soon as no further one can commit. Returns
   /// whether that is complete. It requires a pause and session::block_notifications.
   bool flush_notifications();
@@ -85,6 +88,10 @@ class SessionTable final : Scheduler::Host {
     size_t backlog_offset = 0;
     /// Negative while the ring receives the body of the task, which the window does not cover.
     int64_t owed_credit_bytes = 0;
+    /// What extend_listener_windows has granted and the proxy's credit has not yet repaid, and when it last
+    /// did.
+    uint64_t extra_credit_bytes = 0;
+    TimePoint extra_credit_time{};
     /// Set while the gateway discards the rest of a request that it has answered with an error.
     std::optional<RequestSkipper> canceled_request;
   };

@@ -72,6 +72,8 @@ struct alignas(kCacheLineBytes) SessionSlot {
   /// A pending cancel applies to the first cancelable message that starts below this value of
   /// `consumed_input_bytes`. The gateway sets it, and the process that delivers the cancel resets it to 0.
   std::atomic<uint64_t> canceled_input_bytes;
+  /// The backend sets it while it waits at `send_limit_bytes`, and either process resets it.
+  std::atomic<bool> is_awaiting_credit;
   /// The replies with kSlotResultKey. The backend increments it, and the gateway decrements it.
   std::atomic<uint64_t> unacknowledged_reply_count;
   /// By the index of a replication slot, whose mutex protects the element: its creation_count, if its

@@ -133,7 +133,7 @@ void ClientSession::attach(uint64_t session_key, consensus::TermCheck* term_chec
   send_credit_bytes_ = parameters_.window_bytes;
   input_base_offset_ = requests_.get_sent_offset();
   if (primary_ != nullptr) last_ticket_ = term_check_->request_ticket(*primary_);
-  is_cancel_sent_ = has_lost_transaction_error_ = false;
+  is_cancel_sent_ = has_cancel_reports_ = has_consumed_cancel_ = has_lost_transaction_error_ = false;
   has_failed_transaction_request_ = view_.is_in_transaction() && !view_.is_repeatable();
   if (!can_write_) {
     request_number_ = kFirstNewReplicaRequestNumber - requests_.count_repeated_requests() -

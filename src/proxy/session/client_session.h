@@ -313,6 +313,9 @@ class ClientSession {
   SetupStep setup_step_ = SetupStep::kDone;
   bool has_failed_transaction_request_ = false;
   bool has_lost_transaction_error_ = false;
+  /// Whether the compute sends kConsumedCancelKey, and whether it has done so for the current request.
+  bool has_cancel_reports_ = false;
+  bool has_consumed_cancel_ = false;
   /// Converts a chunk's consumed_input_bytes to an offset of requests_, modulo 2^64.
   uint64_t input_base_offset_ = 0;
   uint64_t last_ticket_ = 0;

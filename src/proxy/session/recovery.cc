@@ -150,9 +150,12 @@ bool ClientSession::forward_logged_reply(const RequestOutcome& record) {
   // Later chunks depend on at least as much as the unusable ones of this request.
   while (has_held_replies()) discard_first_chunk();
   forward_messages(reply.substr(partial_reply_bytes_));
-  for (const StateChange& change : record.state_changes) state_.add_change(change);
+  for (const StateChange& change : record.state_changes) {
+    is_cancel_pending_ &= change.first != kConsumedCancelKey;
+    state_.add_change(change);
+  }
   if (record.has_lost_state) portability_ = Portability::kNotPortable;
-  // This request has committed, and nothing shows that the lost compute has read a pending cancel.
+  // This request has committed, and has not consumed a cancel that is still pending.
   is_cancel_sent_ = false;
   record.is_unfinished ? resume_after_commit() : finish_request(request.end_offset);
   return !record.is_unfinished;

@@ -37,6 +37,10 @@ void ClientSession::handle_state_change(StateChange change) {
     is_interruption_confirmed_ = true;
     return;
   }
+  if (change.first == kCancelReportsKey) {
+    has_cancel_reports_ = true;
+    return;
+  }
   if (change.first == kOutsideEffectKey) {
     has_outside_effect_ = true;
     return output_.send_credit(0);
@@ -128,9 +132,12 @@ void ClientSession::release_first_chunk() {
   // Until a compute has restored the session, its reports do not cover the session's state.
   portability_ =
       setup_step_ == SetupStep::kDone ? chunk.portability : std::max(portability_, chunk.portability);
-  const bool has_slot_result = std::erase_if(chunk.state_changes, [](const StateChange& change) {
-                                 return change.first == kSlotResultKey;
-                               }) > 0;
+  const auto erase_change = [&](std::string_view key) {
+    return std::erase_if(chunk.state_changes,
+                         [&](const StateChange& change) { return change.first == key; }) > 0;
+  };
+  has_consumed_cancel_ |= erase_change(kConsumedCancelKey);
+  const bool has_slot_result = erase_change(kSlotResultKey);
   if (has_slot_result && phase_ == Phase::kAttached && !first_unread_request_number_) output_.send_credit(0);
   if (!chunk.state_changes.empty()) view_.mark_state_reported();
   for (StateChange& change : chunk.state_changes) state_.add_change(std::move(change));
@@ -338,13 +345,15 @@ void ClientSession::finish_request(uint64_t consumed_offset) {
   has_outside_effect_ = false;
   partial_reply_bytes_ = partial_reply_checksum_ = 0;
   requests_.mark_answered(consumed_offset);
+  const bool has_spared_cancel = !std::exchange(has_consumed_cancel_, false) && has_cancel_reports_;
   if (consumed_offset > answered_offset_) {
     answered_offset_ = consumed_offset;
     interruption_counts_ = {};
     // A sent cancel may have interrupted this request, even without an error. If not, the compute itself
     // applies it to the next one.
     const RequestQueue::Request* next_request = requests_.find_current_request();
-    const bool may_be_consumed = is_cancel_sent_ && consumed_offset > cancel_exempt_offset_;
+    const bool may_be_consumed =
+        is_cancel_sent_ && !has_spared_cancel && consumed_offset > cancel_exempt_offset_;
     is_cancel_pending_ &=
         !may_be_consumed && next_request != nullptr && next_request->start_offset < cancel_offset_;
   }

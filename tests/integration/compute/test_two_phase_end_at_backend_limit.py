@@ -3,16 +3,21 @@
 import contextlib
 import time
 
+import psutil
 import pytest
 from psycopg.pq import DiagnosticField
 
 from support.libpq_requests import read_result, send_query
 from support.links import get_proxy_parameters
-from support.processes import freeze_tree, kill_trees, resume_processes
+from support.processes import freeze_tree, kill_trees, list_process_tree, resume_processes
 from support.protocol_client import SYNC, ProtocolClient, encode_close, encode_execution, encode_parse
 from support.waiting import wait_until
 
 BACKEND_LIMIT = 12
+# Two connections are reserved for superusers, and the reserved pool can hold a third one.
+ORDINARY_BACKEND_COUNT = BACKEND_LIMIT - 3
+WAITER_COUNT = BACKEND_LIMIT + 2
+INCREMENT = "UPDATE stock SET quantity = quantity + 1"
 STATEMENT = "/* trace /* nested */ id */ -- line\nCOMMIT /**/ PREPARED 'order'"
 NAMED_EXECUTION = encode_close("unused") + encode_execution("finish") + SYNC
 
@@ -82,9 +87,17 @@ def test_moved_session_with_a_pinning_setting_leaves_the_reserved_backend_free(n
         assert [read_result(waiter).command_status for waiter in waiters] == [b"UPDATE 1"] * len(waiters)
 
 
-@pytest.mark.parametrize("statement", ["BEGIN; SELECT 1", "LISTEN orders"], ids=["lost_transaction", "listener"])
-def test_moved_session_takes_the_backend_of_one_lock_waiter(new_cluster, statement):
-    cluster, name = new_cluster, "shop"
+def count_lock_waiters(postmaster_pid):
+    waiter_count = 0
+    for process in list_process_tree(postmaster_pid):
+        with contextlib.suppress(psutil.NoSuchProcess):
+            waiter_count += " waiting" in " ".join(process.cmdline())
+    return waiter_count
+
+
+def end_prepared_transaction_from_moved_session(cluster, statement, waiter_statement):
+    """The coordinator has run `statement`. Returns the waiters' SQLSTATEs and the sum of their increments."""
+    name = "shop"
     cluster.start("--proxies", 2, node_options={"proxy-2.wait_limit": "60s"})
     cluster.create_tenant(name, settings={"max_connections": BACKEND_LIMIT, "max_prepared_transactions": 1})
     with contextlib.ExitStack() as stack:
@@ -93,19 +106,25 @@ def test_moved_session_takes_the_backend_of_one_lock_waiter(new_cluster, stateme
         waiter_parameters = get_proxy_parameters(cluster, name, 1)
         waiters = [
             stack.enter_context(contextlib.closing(cluster.connect(name, **waiter_parameters)))
-            for _ in range(BACKEND_LIMIT + 2)
+            for _ in range(WAITER_COUNT)
         ]
         coordinator.query("CREATE TABLE stock AS SELECT 0 AS quantity")
         coordinator.query("BEGIN; UPDATE stock SET quantity = 100; PREPARE TRANSACTION 'order'")
         coordinator.query(statement)
-        primary_pid = cluster.wait_for_primary(name)["primary"]["pid"]
+        tenant = cluster.wait_for_primary(name)
+        primary_pid = tenant["primary"]["pid"]
         with contextlib.ExitStack() as freeze:
             # proxy-1 cannot reopen the coordinator's session before the waiters have every backend.
             freeze.callback(resume_processes, freeze_tree(cluster.get_node("proxy-1")["pid"]))
             kill_trees([primary_pid]) if statement.startswith("BEGIN") else cluster.run("tenant", "swap", name)
+            # A session that must first be reopened could be queued behind the coordinator.
             for waiter in waiters:
-                send_query(waiter, "UPDATE stock SET quantity = quantity + 1")
-            wait_until(lambda: "remaining connection slots" in cluster.read_tenant_log(name), "the backend limit")
+                waiter.execute("SELECT")
+            for waiter in waiters:
+                send_query(waiter, waiter_statement)
+            successor_pid = cluster.wait_for_primary(name, above_term=tenant["term"])["primary"]["pid"]
+            # The log cannot show this, because reopening the idle sessions already reaches the limit.
+            wait_until(lambda: count_lock_waiters(successor_pid) >= ORDINARY_BACKEND_COUNT, "a waiter in each backend")
 
         coordinator.socket.settimeout(12)
         if statement.startswith("BEGIN"):
@@ -113,5 +132,23 @@ def test_moved_session_takes_the_backend_of_one_lock_waiter(new_cluster, stateme
         coordinator.query("COMMIT PREPARED 'order'")
 
         sqlstates = [read_result(waiter).error_field(DiagnosticField.SQLSTATE) for waiter in waiters]
-        assert [sqlstate for sqlstate in sqlstates if sqlstate] == [b"40P01"]
-        assert cluster.query("TABLE stock", name=name) == [(100 + len(waiters) - 1,)]
+        return [sqlstate for sqlstate in sqlstates if sqlstate], cluster.query("TABLE stock", name=name)[0][0] - 100
+
+
+@pytest.mark.parametrize("statement", ["BEGIN; SELECT 1", "LISTEN orders"], ids=["lost_transaction", "listener"])
+def test_moved_session_takes_the_backend_of_one_lock_waiter(new_cluster, statement):
+    result = end_prepared_transaction_from_moved_session(new_cluster, statement, INCREMENT)
+    assert result == ([b"40P01"], WAITER_COUNT - 1)
+
+
+def test_lock_waiter_can_catch_the_deadlock_error(new_cluster):
+    block = f"DO 'BEGIN {INCREMENT}; EXCEPTION WHEN deadlock_detected THEN RAISE SQLSTATE ''P0100''; END'"
+    sqlstates, increment_count = end_prepared_transaction_from_moved_session(new_cluster, "LISTEN orders", block)
+    assert set(sqlstates) == {b"P0100"} and increment_count == WAITER_COUNT - len(sqlstates)
+
+
+def test_lock_waiter_that_retries_in_its_transaction_loses_its_backend(new_cluster):
+    attempt = f"BEGIN {INCREMENT}; RETURN; EXCEPTION WHEN deadlock_detected OR query_canceled THEN END"
+    block = f"DO 'BEGIN LOOP {attempt}; END LOOP; END'"
+    sqlstates, increment_count = end_prepared_transaction_from_moved_session(new_cluster, "LISTEN orders", block)
+    assert set(sqlstates) == {b"40P01"} and increment_count == WAITER_COUNT - len(sqlstates)

@@ -8,7 +8,8 @@ import time
 
 import pytest
 
-from support.processes import find_processes, resume_processes, send_signal
+from support.computes import connect_to_compute, crash_primary
+from support.processes import find_processes, freeze_tree, resume_processes, send_signal
 from support.protocol_client import FLUSH, SYNC, ProtocolClient, encode_query, encode_statement
 from support.storage import get_value
 from support.waiting import wait_until
@@ -134,6 +135,53 @@ def test_cancel_reaches_the_statement_behind_an_unrelated_error(shared_cluster, 
             time.sleep(0.1)
             client.pgconn.get_cancel().cancel()
     assert [list_sqlstates(client.execute(b"")) for _ in range(2)] == [["42601"], ["57014"]]
+
+
+def encode_logged_insertion(cluster, marker):
+    """Returns a request that logs `marker`, sleeps until the current term ends, and inserts the amount 2."""
+    sleep = f"pg_sleep((baton.get_term() = {cluster.wait_for_primary()['term']})::int * 600 + 1)"
+    return encode_query(
+        f"DO $$ BEGIN RAISE LOG '% started', '{marker}'; INSERT INTO item SELECT 2 FROM {sleep}; END $$"
+    )
+
+
+def wait_for_marker(cluster, marker):
+    wait_until(lambda: f"{marker} started" in cluster.read_tenant_log(), f"the log entry of {marker}")
+
+
+def test_cancel_is_repeated_after_a_crash_behind_the_reply_of_a_finished_request(shared_cluster, observer, client):
+    postmaster_pid = shared_cluster.wait_for_primary()["primary"]["pid"]
+    client.socket.sendall(encode_query("SELECT pg_sleep(3)") + encode_logged_insertion(shared_cluster, "canceled"))
+    wait_for_sleep(observer, client)
+    # The first reply reaches the proxy after the cancel request, which the stopped backend never handles.
+    with freeze_gateway(shared_cluster):
+        wait_for_marker(shared_cluster, "canceled")
+        freeze_tree(postmaster_pid)
+        client.pgconn.get_cancel().cancel()
+        resume_processes(find_processes(postmaster_pid, "baton proposer"))
+    assert list_sqlstates(client.execute(b"")) == []
+
+    crash_primary(shared_cluster)
+
+    assert list_sqlstates(client.execute(b"")) == ["57014"]
+    assert get_value(observer, "SELECT count(*) FROM item") == 0
+
+
+def test_caught_cancel_is_not_repeated_after_a_crash_has_lost_the_reply(shared_cluster, observer, client):
+    handler = "RAISE LOG '% started', 'handler'; INSERT INTO item SELECT 1 FROM pg_sleep(3)"
+    block = f"DO $$ BEGIN PERFORM pg_sleep(600); EXCEPTION WHEN query_canceled THEN {handler}; END $$"
+    client.socket.sendall(encode_query(block) + encode_logged_insertion(shared_cluster, "spared"))
+    wait_for_sleep(observer, client)
+    client.pgconn.get_cancel().cancel()
+    wait_for_marker(shared_cluster, "handler")
+    with connect_to_compute(shared_cluster, shared_cluster.wait_for_primary()["primary"]) as direct_connection:
+        with freeze_gateway(shared_cluster):
+            wait_for_marker(shared_cluster, "spared")
+            direct_connection.execute("INSERT INTO item VALUES (3)")  # This makes the earlier commit durable.
+            crash_primary(shared_cluster)
+
+    assert [list_sqlstates(client.execute(b"")) for _ in range(2)] == [[], []]
+    assert get_value(observer, "SELECT array_agg(amount ORDER BY amount) FROM item") == [1, 2, 3]
 
 
 def test_cancel_spares_a_begin_that_waits_for_a_backend(shared_cluster):

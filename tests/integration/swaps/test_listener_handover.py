@@ -127,3 +127,18 @@ def test_listener_that_still_waits_for_its_backend_survives_the_next_swap(cluste
         swap.result()
 
     check_notifications(cluster, listeners[10:])
+
+
+def test_listener_with_unread_notifications_survives_a_swap(cluster):
+    cluster.query(f"CREATE TABLE job (id int); {ANNOUNCE_JOBS}")
+    listeners = [open_listener(cluster) for _ in range(2)]
+    cluster.query("ALTER TABLE job DISABLE TRIGGER announce_job")
+    # The 28 MB exceed the link's window and the sockets' buffers.
+    cluster.query(
+        """WITH inserted AS (INSERT INTO job SELECT generate_series(1, 4000) RETURNING id)
+           SELECT count(pg_notify('job', id || repeat(' ', 7000))) FROM inserted"""
+    )
+
+    cluster.swap()
+
+    check_notifications(cluster, listeners)

@@ -1,0 +1,20 @@
+# A planned swap disconnected a listener with unread notifications (partly open)
+
+**Found by** an independent tester (a model) of the clients.
+
+**Symptom.** A listener that had not read 28 MB of notifications got a part of them and then `57P01`.
+
+**Cause.** The proxy returns no credit while its client does not read, so the backend could not empty the queue before the handover. The queue does not move.
+
+**Fix.** During a drain the gateway grants such a listener one further window at a time, while its link keeps up, and the proxy buffers the output. Later credit
+repays that if the swap is abandoned. Until its deadline, the drain does not pause meanwhile.
+
+**Cost.** A proxy buffers up to 256 MiB more per tenant and swap, within its limit of 200 MB per session. Such a swap takes 0.5 s longer, and up to its drain timeout
+if the proxy does not read.
+
+**Still open.** Listeners are disconnected beyond those limits, which protect a shared proxy. They also are if their proxy is frozen while more notifications
+are sent than the link's sockets hold: the rest and the `Handover` behind it end with the old primary. Six listeners survived freezes of 1 to 15 s with no or single
+notifications, and not one with 1.4 MB each. Both cases need the queue to move to the successor, which was not attempted. A swap cannot wait for a frozen proxy.
+
+**Test.** `test_listener_with_unread_notifications_survives_a_swap` in `tests/integration/swaps/test_listener_handover.py`, which failed without the fix.
+`test_listeners_with_undelivered_notifications_survive_a_swap` in `tests/known_issues/test_open_session_bugs.py` shows what remains.
