@@ -34,3 +34,5 @@ a shorter stall of both page servers: about 0.15 s at 40 MB/s, and 1 s at 8 MB/s
 
 `test_sudden_stall_of_page_servers_leaves_a_bounded_backlog` in `tests/integration/swaps/test_pageserver_lag.py`, whose limit is now 8 MiB. It failed
 without the fix. `RecentBytesFallDuringAStall` covers the window of small writers, and `test_bulk_writer_continues_without_a_live_page_server` the outage.
+
+The remaining case is open: `test_swap_after_all_page_servers_have_dropped_to_200_kilobytes_per_second` in `tests/known_issues/test_open_pageserver_bugs.py` is expected to fail.

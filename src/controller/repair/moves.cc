@@ -7,6 +7,7 @@
 #include "controller/tenant/tenant_flush.h"
 #include "log_client/log_reader.h"
 #include "protocol/agent.pb.h"
+#include "protocol/fleet.pb.h"
 #include "protocol/object_access.pb.h"
 #include "protocol/pageserver.pb.h"
 #include "protocol/shard_warming.pb.h"
@@ -16,6 +17,7 @@ namespace baton::controller {
 namespace {
 
 constexpr Duration kRequestTimeout = 5s;
+constexpr Duration kLivenessTimeout = 2s;
 constexpr Duration kCatchUpTimeout = 60s;
 constexpr Duration kMaxWarmingPollInterval = 250ms;
 constexpr uint64_t kMaxPageServerLagBytes = 16 * kMiB;
@@ -61,14 +63,37 @@ Task<Status> wait_until_warm(Cluster* cluster, Group group, std::string pageserv
   }
 }
 
+Task<Status> probe_object_storage(Cluster* cluster, std::string pageserver_id) {
+  co_return (co_await cluster->call_node<proto::Empty>(std::move(pageserver_id),
+                                                       proto::ProbeObjectStorageRequest(), kRequestTimeout))
+      .status();
+}
+
+/// A page server with a full disk counts as down but serves its pages, which a spare cannot download during
+/// an outage of object storage.
+Task<Status> check_spare_can_download(Cluster* cluster, Move move) {
+  const auto leaving = std::ranges::find_if(move.old_nodes, [&](const std::string& id) {
+    return !cluster->is_live(id) && std::ranges::count(move.new_nodes, id) == 0;
+  });
+  const auto spare = std::ranges::find_if(
+      move.new_nodes, [&](const std::string& id) { return std::ranges::count(move.old_nodes, id) == 0; });
+  if (leaving == move.old_nodes.end() || spare == move.new_nodes.end()) co_return OkStatus();
+  const Status status = co_await probe_object_storage(cluster, *spare);
+  if (status.ok()) co_return status;
+  const auto leaving_status = co_await cluster->call_node<proto::NodeStatus>(
+      *leaving, proto::GetNodeStatusRequest(), kLivenessTimeout);
+  // If only this spare lacks object storage, the next move selects another one.
+  if (!leaving_status.ok() || (co_await probe_object_storage(cluster, *leaving)).ok()) co_return OkStatus();
+  co_return make_error(StatusCode::kUnavailable,
+                       "{} keeps the shard until a spare reaches object storage: {}", *leaving,
+                       status.message());
+}
+
 /// Waits for the new owner, and for the new follower if a live one leaves.
 Task<Status> wait_for_pageservers(Cluster* cluster, Group group, Move move) {
-  if (move.is_optional && move.new_nodes.front() != move.old_nodes.front()) {
-    // An owner without object storage would be replaced at once.
-    const auto reply = co_await cluster->call_node<proto::Empty>(
-        move.new_nodes.front(), proto::ProbeObjectStorageRequest(), kRequestTimeout);
-    CO_RETURN_IF_ERROR(reply.status());
-  }
+  // An owner without object storage would be replaced at once.
+  if (move.is_optional && move.new_nodes.front() != move.old_nodes.front())
+    CO_RETURN_IF_ERROR(co_await probe_object_storage(cluster, move.new_nodes.front()));
   const bool drops_live_node = std::ranges::any_of(move.old_nodes, [&](const std::string& id) {
     return cluster->is_live(id) && std::ranges::count(move.new_nodes, id) == 0;
   });
@@ -114,6 +139,8 @@ Status replace_nodes(const Group& group, const Move& move, proto::TenantRecord& 
 }
 
 Task<Status> move_stateless_nodes(Cluster* cluster, Group group, Move move) {
+  if (group.kind == GroupKind::kPageServers)
+    CO_RETURN_IF_ERROR(co_await check_spare_can_download(cluster, move));
   if (group.kind == GroupKind::kPageServers && !move.is_failover)
     CO_RETURN_IF_ERROR(co_await wait_for_pageservers(cluster, group, move));
   if (group.kind == GroupKind::kAgents && move.is_optional && !move.is_swap)
