@@ -281,7 +281,10 @@ void AgentService::add_handlers(node::Node& node) {
       });
   node.router->add_handler<proto::ListTrafficRequest>(
       [this](const rpc::Responder& responder, proto::ListTrafficRequest&& request, std::string_view) {
-        responder.reply(context_->monitor.list_traffic(std::chrono::milliseconds(request.window_ms())));
+        proto::TrafficList list =
+            context_->monitor.list_traffic(std::chrono::milliseconds(request.window_ms()));
+        list.set_is_full(!context_->resources.check_capacity().ok());
+        responder.reply(list);
       });
   node.router->add_handler<proto::ListPrimaryLoadRequest>(
       [this](const rpc::Responder& responder, proto::ListPrimaryLoadRequest&& request, std::string_view) {

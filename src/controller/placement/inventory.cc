@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <tuple>
 
+#include "catalog/tenant_size.h"
 #include "common/address.h"
 #include "common/checksum.h"
 
@@ -64,7 +65,8 @@ Inventory::Inventory(const std::vector<catalog::NodePtr>& nodes,
         .host_index = host_indexes.emplace(host, host_indexes.size()).first->second,
         .health = get_health(record->node().id()),
         .is_draining = record->is_draining(),
-        .capacity = capacity == 0 ? 1 : capacity / max_capacity_by_role[record->role()]};
+        .capacity = capacity == 0 ? 1 : capacity / max_capacity_by_role[record->role()],
+        .capacity_bytes = record->capacity_bytes()};
   }
   affinity_ = HostAffinity(host_indexes.size());
 }
@@ -137,6 +139,22 @@ size_t Inventory::count_in_zone(const NodeIds& node_ids, const std::string& zone
                                [&](const std::string& id) { return get_node(id).node.zone() == zone; });
 }
 
+NodeIds Inventory::list_small_agents(const proto::TenantRecord& tenant) const {
+  if (!tenant.settings().contains("shared_buffers")) return {};
+  const uint64_t buffers_bytes = catalog::find_buffers_bytes(tenant).value_or(0);
+  NodeIds small_ids;
+  bool has_larger_agent = false;
+  for (const auto& [id, usage] : nodes_) {
+    if (usage.role != kAgent) continue;
+    if (usage.capacity_bytes != 0 && usage.capacity_bytes <= buffers_bytes) {
+      small_ids.push_back(id);
+    } else {
+      has_larger_agent |= usage.accepts_tenants() && !get_traffic(tenant).unsuitable_agent_ids.contains(id);
+    }
+  }
+  return has_larger_agent ? small_ids : NodeIds();
+}
+
 Inventory::Demand Inventory::make_demand(const proto::TenantRecord& tenant, const std::string& role,
                                          NodeIds peers, NodeIds excluded) const {
   std::vector<size_t> hosts;
@@ -149,6 +167,7 @@ Inventory::Demand Inventory::make_demand(const proto::TenantRecord& tenant, cons
   }
   const std::set<std::string>& unsuitable_ids = get_traffic(tenant).unsuitable_agent_ids;
   excluded.insert(excluded.end(), unsuitable_ids.begin(), unsuitable_ids.end());
+  if (role == kAgent) std::ranges::move(list_small_agents(tenant), std::back_inserter(excluded));
   return {role,
           get_weight(tenant, role),
           std::move(peers),

@@ -40,6 +40,8 @@ struct NodeUsage {
   bool is_draining = false;
   /// Relative to the other nodes of the role.
   double capacity = 1;
+  /// As registered; 0 if it is unknown.
+  uint64_t capacity_bytes = 0;
   /// The weights of its logs, shards, candidacies and replicas. That of a small, idle tenant is 1.
   int64_t load = 0;
   /// The part for which the node is first: as a shard's owner, as the best candidate, or as a primary's
@@ -122,6 +124,9 @@ class Inventory {
 
  private:
   void add_load(const std::string& node_id, int64_t load, int64_t traffic_load, bool is_first_rank);
+  /// Returns the agents whose compute_memory is below the tenant's explicit shared_buffers. They are a last
+  /// resort, so the list is empty unless another agent accepts tenants.
+  [[nodiscard]] NodeIds list_small_agents(const proto::TenantRecord& tenant) const;
   [[nodiscard]] int64_t get_wal_weight(const proto::TenantRecord& tenant) const;
 
   absl::btree_map<std::string, NodeUsage> nodes_;

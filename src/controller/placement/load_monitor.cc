@@ -18,6 +18,22 @@ constexpr Duration kRequestTimeout = 2s;
 constexpr uint64_t kMinSizeChangeBytes = 32 * kMiB;
 constexpr uint64_t kMinSizeChangeDivisor = 8;
 
+Task<> find_refused_replicas(Cluster* cluster, NodeIds full_agent_ids, TrafficMap* traffic_map) {
+  const auto lists = co_await cluster->call_live_nodes<proto::ComputeList>(
+      full_agent_ids, proto::ListComputesRequest(), kRequestTimeout);
+  for (size_t index = 0; index < lists.size(); ++index) {
+    if (!lists[index].ok()) continue;
+    absl::flat_hash_map<uint64_t, int> replica_counts;
+    for (const proto::ComputeInfo& compute : lists[index]->computes())
+      replica_counts[compute.timeline()] += compute.is_replica() ? 1 : 0;
+    for (const catalog::TenantPtr& tenant : cluster->node.catalog->list_tenants()) {
+      if (std::ranges::count(tenant->replica_agents(), full_agent_ids[index]) >
+          replica_counts[tenant->timeline()])
+        (*traffic_map)[TimelineId(tenant->timeline())].refusing_agent_ids.insert(full_agent_ids[index]);
+    }
+  }
+}
+
 Task<TrafficMap> collect_traffic(Cluster* cluster, Duration window) {
   NodeIds agent_ids;
   for (const auto& record : cluster->node.catalog->list_nodes(kAgent))
@@ -27,8 +43,11 @@ Task<TrafficMap> collect_traffic(Cluster* cluster, Duration window) {
   const auto lists =
       co_await cluster->call_live_nodes<proto::TrafficList>(agent_ids, request, kRequestTimeout);
   TrafficMap traffic_map;
+  NodeIds full_agent_ids;
   for (size_t index = 0; index < lists.size(); ++index) {
     if (!lists[index].ok()) continue;
+    cluster->monitor.set_full(agent_ids[index], lists[index]->is_full());
+    if (lists[index]->is_full()) full_agent_ids.push_back(agent_ids[index]);
     for (const proto::TrafficList::Primary& primary : lists[index]->primaries()) {
       TenantTraffic& traffic = traffic_map[TimelineId(primary.timeline())];
       traffic.wal_bytes_per_second += primary.wal_bytes_per_second();
@@ -40,6 +59,7 @@ Task<TrafficMap> collect_traffic(Cluster* cluster, Duration window) {
         traffic.primary_duration = previous->second.primary_duration + window / kRoundsPerWindow;
     }
   }
+  co_await find_refused_replicas(cluster, std::move(full_agent_ids), &traffic_map);
   co_await find_unsuitable_agents(cluster, agent_ids, &traffic_map);
   co_return traffic_map;
 }

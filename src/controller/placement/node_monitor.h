@@ -16,6 +16,8 @@ struct NodeHealth {
   Duration duration{};
   /// How long the node has reported a slow disk; 0 if it does not.
   Duration slow_duration{};
+  /// An agent that starts no further compute.
+  bool is_full = false;
 
   [[nodiscard]] bool is_down_for(Duration timeout) const { return !is_live && duration >= timeout; }
   [[nodiscard]] bool is_slow() const { return slow_duration > 0s; }
@@ -35,6 +37,11 @@ class NodeMonitor {
   Task<bool> check_liveness(std::string node_id);
   /// Calls check_liveness for every node that counts as down.
   Task<> recheck_down_nodes();
+
+  void set_full(const std::string& agent_id, bool is_full) {
+    if (const auto entry = observations_.find(agent_id); entry != observations_.end())
+      entry->second.health.is_full = is_full;
+  }
 
   /// Whether get_cluster_time_us reflects a probe of every node that was registered at the start.
   [[nodiscard]] bool has_compared_clocks() const { return has_compared_clocks_; }

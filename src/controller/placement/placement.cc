@@ -52,8 +52,14 @@ const NodeUsage* select_replica_agent(const Inventory& inventory, const proto::T
   NodeIds peers(tenant.replica_agents().begin(), tenant.replica_agents().end());
   if (const std::string& primary_agent_id = inventory.get_primary_agent_id(tenant); !tenant.agents().empty())
     peers.push_back(primary_agent_id.empty() ? tenant.agents(0) : primary_agent_id);
-  // Computes of one tenant share an agent only if no other is live.
-  for (const NodeIds& excluded : {peers, NodeIds()}) {
+  NodeIds full_ids;
+  for (const auto& [id, usage] : inventory.get_nodes()) {
+    if (usage.health.is_full) full_ids.push_back(id);
+  }
+  NodeIds full_or_peer_ids = full_ids;
+  full_or_peer_ids.insert(full_or_peer_ids.end(), peers.begin(), peers.end());
+  // Computes of one tenant share an agent only if no other is live and has room.
+  for (const NodeIds& excluded : {full_or_peer_ids, full_ids, peers, NodeIds()}) {
     const NodeUsage* usage = inventory.select_node(inventory.make_demand(tenant, kAgent, peers, excluded));
     if (usage != nullptr && usage->health.is_live) return usage;
   }

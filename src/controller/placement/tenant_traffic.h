@@ -20,6 +20,8 @@ struct TenantTraffic {
   Duration primary_duration{};
   /// The agents whose machines lack a locale, an extension or a file that the tenant requires.
   std::set<std::string> unsuitable_agent_ids;
+  /// The full agents that run fewer replicas than the tenant's record assigns to them.
+  std::set<std::string> refusing_agent_ids;
 };
 
 using TrafficMap = absl::flat_hash_map<TimelineId, TenantTraffic>;

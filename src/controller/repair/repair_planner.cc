@@ -244,15 +244,22 @@ class GroupPlanner {
     return Move{nodes_, append_node(peers, *spare), "they depend on zone " + *zone};
   }
 
+  [[nodiscard]] bool is_replica_refused(size_t index) const {
+    return get_node(nodes_[index]).health.is_full &&
+           inventory_.get_traffic(*group_.tenant).refusing_agent_ids.contains(nodes_[index]);
+  }
+
   [[nodiscard]] std::optional<Move> plan_replica_replacement() const {
     for (size_t index = 0; index < nodes_.size(); ++index) {
       const NodeUsage& agent = get_node(nodes_[index]);
-      if (!agent.is_draining && !is_unsuitable(nodes_[index]) &&
-          !agent.health.is_down_for(options_.failover_timeout))
-        continue;
+      const bool must_leave = agent.is_draining || is_unsuitable(nodes_[index]) ||
+                              agent.health.is_down_for(options_.failover_timeout);
+      if (!must_leave && !is_replica_refused(index)) continue;
       const NodeUsage* spare = select_replica_agent(inventory_, *group_.tenant);
       if (spare == nullptr) break;
-      Move move{nodes_, nodes_, describe_defect(nodes_[index]), /*is_failover=*/true};
+      if (!must_leave && spare->health.is_full) continue;
+      Move move{nodes_, nodes_, must_leave ? describe_defect(nodes_[index]) : nodes_[index] + " is full",
+                /*is_failover=*/true};
       move.new_nodes[index] = spare->node.id();
       return move;
     }
@@ -274,7 +281,8 @@ class GroupPlanner {
     if (select_spare(peers) == nullptr) peers = nodes_;
     const auto shared = find_shared();
     const NodeUsage* spare = shared == nodes_.end() ? nullptr : select_spare(peers);
-    if (spare == nullptr || spare->health.duration < options_.balance_delay) return std::nullopt;
+    if (spare == nullptr || spare->health.is_full || spare->health.duration < options_.balance_delay)
+      return std::nullopt;
     Move move{.old_nodes = nodes_,
               .new_nodes = nodes_,
               .reason = *shared + " runs several of its computes",

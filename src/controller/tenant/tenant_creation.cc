@@ -112,6 +112,11 @@ Task<Status> plan_record(Cluster* cluster, proto::CreateTenantRequest request, s
   creation.timeline_request.set_shard_count(shard_count);
 
   Inventory inventory = cluster->make_inventory();
+  // The memory decides the candidates, and these the replicas' agents.
+  proto::TenantOptions replica_options;
+  replica_options.set_replica_count(request.options().replica_count());
+  request.mutable_options()->clear_replica_count();
+  CO_RETURN_IF_ERROR(apply_options(request.options(), inventory, tenant));
   CO_RETURN_IF_ERROR(place_tenant(inventory, shard_count, tenant));
   if (tenant.keepers().members_size() < cluster->min_keeper_count) {
     co_return make_error(
@@ -121,8 +126,7 @@ Task<Status> plan_record(Cluster* cluster, proto::CreateTenantRequest request, s
         tenant.name(), tenant.keepers().members_size(), cluster->min_keeper_count);
   }
   tenant.set_default_buffers_bytes(choose_buffers_bytes(*cluster, tenant));
-  CO_RETURN_IF_ERROR(apply_options(request.options(), inventory, tenant));
-  co_return OkStatus();
+  co_return apply_options(replica_options, inventory, tenant);
 }
 
 Task<Status> attempt_to_create_log(Cluster* cluster, TenantRecord tenant) {

@@ -78,6 +78,27 @@ Status check_table_memory(Cluster& cluster, const proto::TenantRecord& tenant,
       size_bytes / kMiB, kMaxTableMemoryBytes / kMiB);
 }
 
+/// Settings that need more memory than before must fit every candidate, and any others one of them.
+Status check_agent_memory(Cluster& cluster, const proto::TenantRecord& tenant,
+                          const proto::TenantRecord& previous, uint64_t shared_memory_bytes) {
+  // The default was chosen to fit the agents.
+  if (!tenant.settings().contains("shared_buffers")) return OkStatus();
+  std::vector<catalog::NodePtr> small_agents;
+  for (const std::string& agent_id : tenant.agents()) {
+    const catalog::NodePtr agent = cluster.node.catalog->find_node(agent_id);
+    if (agent && agent->capacity_bytes() != 0 && shared_memory_bytes > agent->capacity_bytes())
+      small_agents.push_back(agent);
+  }
+  if (small_agents.empty()) return OkStatus();
+  if (std::ssize(small_agents) < tenant.agents_size() && previous.settings().contains("shared_buffers") &&
+      shared_memory_bytes <= cluster.validator.validate_settings(previous, previous).value_or(0))
+    return OkStatus();
+  return make_error(StatusCode::kInvalidArgument,
+                    "shared_buffers={} needs {} MiB of shared memory, but {} has {} MiB for computes",
+                    tenant.settings().at("shared_buffers"), shared_memory_bytes / kMiB,
+                    small_agents[0]->node().id(), small_agents[0]->capacity_bytes() / kMiB);
+}
+
 Status check_settings_locally(Cluster& cluster, const proto::TenantRecord& tenant,
                               const proto::TenantRecord& previous) {
   ASSIGN_OR_RETURN(const uint64_t shared_memory_bytes, cluster.validator.validate_settings(tenant, previous));
@@ -90,18 +111,7 @@ Status check_settings_locally(Cluster& cluster, const proto::TenantRecord& tenan
   }
   if (shared_memory_bytes > kMaxTableMemoryBytes)
     RETURN_IF_ERROR(check_table_memory(cluster, tenant, previous));
-  // The default was chosen to fit the agents.
-  if (!tenant.settings().contains("shared_buffers")) return OkStatus();
-  for (const std::string& agent_id : tenant.agents()) {
-    const catalog::NodePtr agent = cluster.node.catalog->find_node(agent_id);
-    if (agent && agent->capacity_bytes() != 0 && shared_memory_bytes > agent->capacity_bytes()) {
-      return make_error(StatusCode::kInvalidArgument,
-                        "shared_buffers={} needs {} MiB of shared memory, but {} has {} MiB for computes",
-                        tenant.settings().at("shared_buffers"), shared_memory_bytes / kMiB, agent_id,
-                        agent->capacity_bytes() / kMiB);
-    }
-  }
-  return OkStatus();
+  return check_agent_memory(cluster, tenant, previous, shared_memory_bytes);
 }
 
 }  // namespace

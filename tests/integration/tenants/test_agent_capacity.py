@@ -1,0 +1,59 @@
+"""An agent that is too small for a tenant, or full, blocks no tenant that another agent can run."""
+
+import contextlib
+import re
+
+import psycopg
+
+from support.rpc import call_node
+from support.waiting import wait_until
+
+
+def test_small_agent_blocks_no_command_and_is_no_candidate(new_cluster):
+    cluster = new_cluster
+    cluster.start("--agents=2")
+    for name in ("shop", "depot"):
+        cluster.create_tenant(name, "--memory=2GB", "--no-start")
+    cluster.run("tenant", "delete", "shop")
+    cluster.run("up", "--agents=3", "--node-option=agent-3.compute_memory=512MB")
+
+    cluster.run("tenant", "undelete", "shop")
+    cluster.run("tenant", "branch", "depot", "copy", "--no-start")
+    cluster.create_tenant("new", "--memory=2GB", "--no-start")
+
+    records = call_node(cluster, "controller-1", "GetCatalogRequest", "", "CatalogSnapshot").split("tenants {")
+    for name in ("shop", "copy", "new"):
+        [record] = [record for record in records if f'  name: "{name}"' in record]
+        assert sorted(re.findall(r' agents: "(.*)"', record)) == ["agent-1", "agent-2"]
+
+
+def test_candidate_that_has_shrunk_refuses_only_more_memory(cluster):
+    cluster.create_tenant("depot", "--memory=2GB", "--no-start")
+    cluster.stop_node("agent-2")
+    with (cluster.directory / "nodes/agent-2.toml").open("a") as settings:
+        settings.write('compute_memory = "512MB"\n')
+    cluster.start_node("agent-2")
+
+    def is_growth_refused():
+        cluster.run("tenant", "set", "depot", "--memory=2GB")
+        return "agent-2 has 512 MiB" in cluster.run("tenant", "set", "depot", "--memory=3GB", check=False).stderr
+
+    wait_until(is_growth_refused, "the new capacity in the catalog")
+    cluster.run("tenant", "set", "depot", "--storage-quota=10GB")
+
+
+def test_replica_leaves_a_full_agent(new_cluster):
+    def query_replica():
+        with contextlib.suppress(psycopg.OperationalError):
+            return cluster.query("SELECT 1", name="shop", replica=True)
+
+    cluster = new_cluster
+    options = {"agent-2.max_computes": 1, "controller.balance": "false", "controller.load_window": "15s"}
+    cluster.start(node_options=options)
+    cluster.run("tenant", "swap", "main", "--agent=agent-2")
+    # One of the replicas is assigned to agent-2, unless the controller knows already that it is full.
+    cluster.create_tenant("shop", "--replicas=2", "--no-start", settings={"shared_buffers": "16MB"})
+    wait_until(query_replica, "a replica")
+
+    wait_until(lambda: len(cluster.get_tenant("shop")["replicas"]) == 2, "both replicas", interval=0.5)
+    assert {replica["agent"] for replica in cluster.get_tenant("shop")["replicas"]} == {"agent-1"}
