@@ -5,6 +5,7 @@
 #include <atomic>
 #include <nlohmann/json.hpp>
 
+#include "catalog/continuous_job_record.h"
 #include "catalog/lineage.h"
 #include "catalog/records.h"
 #include "catalog/request_batcher.h"
@@ -75,7 +76,8 @@ Json make_write_request(const std::string& key, const std::optional<std::string>
 }
 
 bool is_tenant_key(const std::string& key) {
-  return key.starts_with(kTenantPrefix) || key.starts_with(kDeletionPrefix) || key.starts_with(kTokenPrefix);
+  return key.starts_with(kTenantPrefix) || key.starts_with(kDeletionPrefix) ||
+         key.starts_with(kTokenPrefix) || key == kContinuousJobStopKey;
 }
 
 bool is_compaction_error(const Status& status) {

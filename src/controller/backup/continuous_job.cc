@@ -89,6 +89,10 @@ Task<Status> replace_continuous_job(Cluster* cluster, OptionalJob job) {
           set_job(cluster->node.secret, job, record);
           return OkStatus();
         }));
+    if (!job) {
+      CO_RETURN_IF_ERROR(co_await cluster->call_etcd(
+          [](catalog::EtcdClient& etcd) { return etcd.put(catalog::kContinuousJobStopKey, "").status(); }));
+    }
   }
   co_return co_await write_job_object(&cluster->node, job);
 }

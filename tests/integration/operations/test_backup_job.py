@@ -5,8 +5,10 @@ import json
 from support.control_plane import make_s3_client
 from support.items import create_item_tenant, insert_item, list_items
 from support.page_store import list_objects
+from support.restored_machines import copy_disks, restore_disks
 from support.second_bucket import wait_for_streams
 from support.tenant_records import rewrite_record
+from support.waiting import wait_until
 
 JOB_KEY = "backup-jobs/continuous"
 
@@ -65,4 +67,20 @@ def test_stop_by_a_controller_of_the_previous_release_outlasts_its_upgrade(clust
     cluster.start_node("controller-1")
 
     cluster.run("tenant", "create", "depot", "--no-start")
+    assert get_continuous_bucket(cluster) is None and not list_objects(cluster, JOB_KEY)
+
+
+def test_older_copy_of_etcd_does_not_resume_a_stopped_backup(cluster, bucket, tmp_path):
+    bucket.run_backup(cluster, "create", "--continuous")
+    cluster.stop_node("etcd-1")
+    copy_disks(cluster, ["etcd-1"], tmp_path)
+    cluster.start_node("etcd-1")
+    wait_until(lambda: cluster.run("backup", "stop", check=False).returncode == 0, "the stop")
+    cluster.stop_node("etcd-1")
+    restore_disks(cluster, ["etcd-1"], tmp_path)
+    cluster.start_node("etcd-1")
+
+    wait_until(lambda: cluster.run("catalog", "restore", check=False).returncode == 0, "the rejection of etcd")
+    restart_controller(cluster)
+    cluster.create_tenant("depot", "--no-start")
     assert get_continuous_bucket(cluster) is None and not list_objects(cluster, JOB_KEY)
