@@ -78,8 +78,13 @@ void prepare_wal_reservation() {
   if (slot_count == 1 && MyReplicationSlot->data.persistency != RS_TEMPORARY) log_unlogged_relations_early();
 }
 
+void handle_saved_slot(const ReplicationSlotPersistentData* slot, const char* state, size_t state_bytes) {
+  rewind_slot_copy();
+  save_slot(slot, state, state_bytes);
+}
+
 constexpr ReplicationHooks kHooks = {.read_wal = read_slot_wal,
-                                     .save_slot = save_slot,
+                                     .save_slot = handle_saved_slot,
                                      .remove_slot = remove_slot,
                                      .save_mapping = save_mapping,
                                      .remove_mapping = remove_mapping,

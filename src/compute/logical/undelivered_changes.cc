@@ -79,6 +79,8 @@ std::vector<SlotMove> pending_moves;
 bool has_failed_subtransaction = false;
 /// The running procedure has committed since the last move, and returns no row.
 bool has_procedure_committed = false;
+/// The source of the running pg_copy_logical_replication_slot, until its copy has a position.
+std::optional<SlotReference> copied_slot;
 
 std::span<ReplicationSlot> get_slots() {
   if (max_replication_slots == 0) return {};
@@ -296,6 +298,7 @@ void commit_moves() {
 }
 
 void handle_transaction_event(XactEvent event, void* /*argument*/) {
+  copied_slot.reset();
   if (pending_slots.empty()) return;
   if (event == XACT_EVENT_PRE_COMMIT) return confirm_advances();
   if (event == XACT_EVENT_ABORT) {
@@ -313,6 +316,7 @@ void handle_transaction_event(XactEvent event, void* /*argument*/) {
 
 void handle_subtransaction_event(SubXactEvent event, SubTransactionId subtransaction_id,
                                  SubTransactionId /*parent_id*/, void* /*argument*/) {
+  copied_slot.reset();
   if (pending_slots.empty() || event != SUBXACT_EVENT_ABORT_SUB) return;
   // Decoding aborts a subtransaction for each transaction that it replays.
   has_failed_subtransaction |= !is_executing_rollback() && MyReplicationSlot == nullptr;
@@ -330,12 +334,15 @@ void handle_exit(int exit_code, Datum /*argument*/) {
   release_pending_slots();
 }
 
-void add_pending_slot(ReplicationSlot& slot) {
+void register_callbacks() {
   static bool has_callbacks = false;
-  if (!std::exchange(has_callbacks, true)) {
-    RegisterSubXactCallback(handle_subtransaction_event, nullptr);
-    before_shmem_exit(handle_exit, 0);
-  }
+  if (std::exchange(has_callbacks, true)) return;
+  RegisterSubXactCallback(handle_subtransaction_event, nullptr);
+  before_shmem_exit(handle_exit, 0);
+}
+
+void add_pending_slot(ReplicationSlot& slot) {
+  register_callbacks();
   const SlotReference reference = {&slot, slot.creation_count};
   if (std::ranges::count(pending_slots, reference) > 0) return;
   pending_slots.push_back(reference);
@@ -360,6 +367,33 @@ void prepare_slot_read(bool is_decoding) {
   }
 }
 
+/// Returns the position before the results of `reference` that other processes can still lose, or 0 if there
+/// are none.
+XLogRecPtr find_pending_lsn(const SlotReference& reference) {
+  const auto own_reader_count = std::ranges::count(pending_slots, reference);
+  XLogRecPtr lsn = InvalidXLogRecPtr;
+  reference.update_slot([&](const ReplicationSlot& slot) {
+    if (slot.pending_reader_count > own_reader_count && slot.undelivered_lsn < slot.data.confirmed_flush)
+      lsn = slot.undelivered_lsn;
+  });
+  return lsn;
+}
+
+/// Waits for a pending result of the source slot, so that its copy repeats no result that is about to arrive.
+void prepare_slot_copy(FunctionCallInfo call) {
+  register_callbacks();
+  prepare_slot_read(/*is_decoding=*/false);
+  ReplicationSlot* source = SearchNamedReplicationSlot(NameStr(*DatumGetName(call->args[0].value)), true);
+  if (source == nullptr) return;
+  const SlotReference reference = {source, source->creation_count};
+  for (const TimePoint deadline = Clock::now() + kDeliveryTimeout;
+       !XLogRecPtrIsInvalid(find_pending_lsn(reference)) && Clock::now() < deadline; pg_usleep(5000)) {
+    CHECK_FOR_INTERRUPTS();
+    prepare_slot_read(/*is_decoding=*/false);
+  }
+  copied_slot = reference;
+}
+
 }  // namespace
 
 void init_undelivered_changes() {
@@ -371,9 +405,10 @@ void init_undelivered_changes() {
                       [](FunctionCallInfo) { prepare_slot_read(/*is_decoding=*/true); });
   watch_builtin_calls(
       {F_PG_COPY_LOGICAL_REPLICATION_SLOT_NAME_NAME, F_PG_COPY_LOGICAL_REPLICATION_SLOT_NAME_NAME_BOOL,
-       F_PG_COPY_LOGICAL_REPLICATION_SLOT_NAME_NAME_BOOL_NAME, F_PG_GET_REPLICATION_SLOTS,
-       F_PG_REPLICATION_SLOT_ADVANCE},
-      [](FunctionCallInfo) { prepare_slot_read(/*is_decoding=*/false); });
+       F_PG_COPY_LOGICAL_REPLICATION_SLOT_NAME_NAME_BOOL_NAME},
+      prepare_slot_copy);
+  watch_builtin_calls({F_PG_GET_REPLICATION_SLOTS, F_PG_REPLICATION_SLOT_ADVANCE},
+                      [](FunctionCallInfo) { prepare_slot_read(/*is_decoding=*/false); });
 }
 
 void consume_changes(uint64_t end_lsn, bool returns_changes) {
@@ -436,6 +471,22 @@ void rewind_streamed_slot() {
     SpinLockRelease(&slot.mutex);
     if (!is_pending || has_timed_out) return;
   }
+}
+
+void rewind_slot_copy() {
+  if (!copied_slot || MyReplicationSlot == nullptr ||
+      XLogRecPtrIsInvalid(MyReplicationSlot->data.confirmed_flush))
+    return;
+  const SlotReference source = *std::exchange(copied_slot, std::nullopt);
+  XLogRecPtr lsn = find_pending_lsn(source);
+  // The source can also have moved back since PostgreSQL has read its position.
+  if (XLogRecPtrIsInvalid(lsn))
+    source.update_slot([&](const ReplicationSlot& slot) { lsn = slot.data.confirmed_flush; });
+  if (XLogRecPtrIsInvalid(lsn)) return;
+  ReplicationSlot& copy = *MyReplicationSlot;
+  SpinLockAcquire(&copy.mutex);
+  copy.data.confirmed_flush = std::min(copy.data.confirmed_flush, lsn);
+  SpinLockRelease(&copy.mutex);
 }
 
 void finish_slot_reads() {

@@ -36,6 +36,10 @@ void cancel_acknowledgements(gateway::SessionSlot& session);
 /// stream cannot return to it later.
 void rewind_streamed_slot();
 
+/// Call it whenever a slot is saved. It moves the new slot of pg_copy_logical_replication_slot back before a
+/// pending result of its source. PostgreSQL saves that slot with its position before it makes it persistent.
+void rewind_slot_copy();
+
 /// For a clean stop, whose drain has delivered the results of all finished requests.
 void confirm_delivered_changes();
 

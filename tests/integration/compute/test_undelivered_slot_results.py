@@ -9,7 +9,7 @@ import pytest
 from psycopg.conninfo import conninfo_to_dict, make_conninfo
 
 from support.cluster import run_program
-from support.computes import wait_for_event
+from support.computes import crash_primary, wait_for_event
 from support.pgbench_tables import execute_on
 from support.processes import freeze_tree
 from support.slots import create_slot
@@ -54,6 +54,28 @@ def test_lost_result_is_returned_to_another_kind_of_reader(shared_cluster, read_
     wait_until(lambda: not execute_on(url, LIST_READER_STATES), "the end of the session")
 
     assert [lost_change, insert_row(url, 3)] == read_changes(url)
+
+
+def test_copy_starts_before_the_read_of_an_open_transaction(shared_cluster):
+    url = create_slot(shared_cluster, "copied")
+    assert [insert_row(url, 1)] == get_changes(url)
+    with psycopg.connect(url) as reader:
+        pending_change = insert_row(url, 2)
+        assert reader.execute(GET_CHANGES).fetchall() == [(pending_change,)]
+        execute_on(url, "SELECT pg_copy_logical_replication_slot('feed', 'copy')")
+        with pytest.raises(psycopg.errors.DivisionByZero):
+            reader.execute("SELECT 1 / 0")
+    crash_primary(shared_cluster, "copied")
+
+    assert get_changes(url, "copy") == get_changes(url) == [pending_change]
+
+
+def test_copy_starts_after_the_read_of_its_own_transaction(shared_cluster):
+    url = create_slot(shared_cluster, "own")
+    insert_row(url, 1)
+    execute_on(url, f"{GET_CHANGES}; SELECT pg_copy_logical_replication_slot('feed', 'copy')")
+
+    assert [insert_row(url, 2)] == get_changes(url, "copy")
 
 
 def test_idle_reader_with_a_delivered_result_lets_the_slot_release_wal(shared_cluster):
