@@ -32,6 +32,7 @@
 #include "compute/sql/allowed_extensions.h"
 #include "compute/sql/commit_visibility.h"
 #include "compute/sql/cron_progress.h"
+#include "compute/sql/extension_dumps.h"
 #include "compute/sql/extension_privileges.h"
 #include "compute/sql/import_limit.h"
 #include "compute/sql/lost_transaction.h"
@@ -75,6 +76,7 @@ void init_compute() {
   // One term has one set of processes: after a crash there is no local WAL to recover from.
   SetConfigOption("restart_after_crash", "off", PGC_POSTMASTER, PGC_S_OVERRIDE);
   init_client_admission();
+  init_extension_dumps();
   init_unsupported_checks();
   init_allowed_extensions();
   init_extension_privileges();
