@@ -43,6 +43,8 @@ struct ImportOptions {
   bool is_check_only = false;
   /// Set with `is_check_only` for the trial that precedes a copy.
   bool is_automatic_trial = false;
+  /// The query of each materialized view has succeeded in the source.
+  bool are_views_evaluated = false;
   std::vector<std::string> role_mappings;
   proto::TenantOptions tenant_options;
   uint32_t shard_count = 0;
@@ -177,13 +179,15 @@ StatusOr<RestoreLists> write_restore_lists(const SourceDatabase& source_database
   ASSIGN_OR_RETURN(const std::string contents, read_file(lists.other_entries));
   ASSIGN_OR_RETURN(const auto extension_table_ids, list_extension_table_ids(source_database));
   const std::regex data_entry("[0-9]+; [0-9]+ ([0-9]+) (TABLE|MATERIALIZED VIEW) DATA ");
+  // Its owner may be no superuser in the tenant.
+  const std::string write_guard_entry = fmt::format(" EVENT TRIGGER - {} ", kWriteGuardSchema);
   std::string extension_rows;
   std::string other_entries;
   for (const absl::string_view line : absl::StrSplit(contents, '\n')) {
     std::cmatch match;
     std::regex_search(line.data(), line.data() + line.size(), match, data_entry,
                       std::regex_constants::match_continuous);
-    if (match[2] == "MATERIALIZED VIEW") continue;
+    if (match[2] == "MATERIALIZED VIEW" || absl::StrContains(line, write_guard_entry)) continue;
     const bool is_of_extension = std::ranges::count(extension_table_ids, match.str(1)) > 0;
     (is_of_extension ? extension_rows : other_entries) += std::string(line) + "\n";
   }
@@ -315,7 +319,8 @@ Status try_schema(const ImportStream& stream, const ImportOptions& options, cons
   RETURN_IF_ERROR(dump_source(stream.source_database, /*snapshot_name=*/"", dump, jobs));
   RETURN_IF_ERROR(restore_with_source_names(stream, settings, role_map, dump, jobs));
   Status status = try_refresh_without_rows(stream.source_database, stream.tenant_url, settings);
-  if (!options.is_automatic_trial || !absl::IsInvalidArgument(status)) return status;
+  if (!(options.is_automatic_trial || options.are_views_evaluated) || !absl::IsInvalidArgument(status))
+    return status;
   // A function can take a name or a branch from a row, so only the refresh after the copy is conclusive.
   fmt::print(stderr, "note: the import fails after its copy unless rows prevent this error: {}\n",
              status.message());
@@ -460,7 +465,7 @@ Status create_copy(ClusterClient& cluster, ImportStream& stream, const ImportOpt
                      purge_status.ok() ? "nothing was imported" : "the tenant is incomplete; delete it");
 }
 
-Status import_tenant(ClusterClient& cluster, const ImportOptions& options) {
+Status import_tenant(ClusterClient& cluster, ImportOptions options) {
   unset_client_settings();
   RETURN_IF_ERROR(validate_tenant_name(options.name));
   ASSIGN_OR_RETURN(RoleMap role_map, RoleMap::parse(options.role_mappings));
@@ -482,6 +487,9 @@ Status import_tenant(ClusterClient& cluster, const ImportOptions& options) {
   };
   ImportStream stream{.source_database = source_database};
   if (options.is_check_only) print_limitations();
+  const StatusOr<bool> are_views_evaluated = evaluate_views_in_source(source_database);
+  options.are_views_evaluated = are_views_evaluated.value_or(false);
+  obstacles.add_error(are_views_evaluated.status());
   ASSIGN_OR_RETURN(const bool is_trial_needed, may_refuse_schema(source_database));
   if (is_trial_needed && !options.is_check_only) {
     fmt::print(stderr, "trying the schema without rows\n");

@@ -30,7 +30,9 @@ constexpr std::string_view kOmittedObjects = R"(
        OR refclassid = 'pg_namespace'::regclass AND refobjid IN (
          SELECT oid FROM pg_namespace WHERE nspname ~ '^(pg_temp_|information_schema$|baton_write_block$)'))
      UNION ALL SELECT tableoid, oid FROM pg_namespace WHERE nspname ~ '^(pg_|information_schema$|baton_write_block$)'
-     UNION ALL SELECT t.tableoid, t.oid FROM pg_trigger t JOIN pg_proc p ON tgfoid = p.oid
+     UNION ALL SELECT catalog, id
+       FROM (SELECT tableoid, oid, tgfoid FROM pg_trigger UNION ALL SELECT tableoid, oid, evtfoid FROM pg_event_trigger)
+         AS t(catalog, id, function_id) JOIN pg_proc p ON function_id = p.oid
        WHERE pronamespace = to_regnamespace('baton_write_block')
      UNION ALL SELECT tableoid, oid FROM pg_class WHERE relkind = 't'
      UNION ALL SELECT c.tableoid, c.oid FROM pg_index JOIN pg_class c ON indexrelid = c.oid

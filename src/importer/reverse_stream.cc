@@ -133,7 +133,7 @@ Status ReverseStream::drop_objects() const {
   RETURN_IF_ERROR(run_without_triggers(import_stream_.source_database,
                                        make_drop_subscription_statement(stream_.slot_name)));
   // The publication goes last, because is_prepared looks for it.
-  RETURN_IF_ERROR(run_query(stream_.source_database, kDropRole).status());
+  RETURN_IF_ERROR(run_without_triggers(stream_.source_database, kDropRole));
   return stream_.drop_slot();
 }
 

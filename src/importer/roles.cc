@@ -51,6 +51,8 @@ constexpr std::string_view kEscalationQuery = R"(
   SELECT string_agg(description, ', ')
   FROM mapped_role owner, LATERAL (
     SELECT pg_describe_object(tableoid, oid, 0) FROM pg_proc WHERE proowner = owner.oid AND prosecdef
+      -- An import drops the write guard of an earlier cutover.
+      AND (pronamespace, proname, pronargs) IS DISTINCT FROM (to_regnamespace('baton_write_block')::oid, 'refuse_write', 0)
     UNION SELECT pg_describe_object(c.tableoid, c.oid, 0) FROM pg_class c JOIN pg_rewrite ON ev_class = c.oid
       WHERE relowner = owner.oid AND NOT owner.rolbypassrls AND EXISTS (
         SELECT FROM pg_class WHERE relrowsecurity

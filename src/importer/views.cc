@@ -87,6 +87,55 @@ constexpr const char* kConvergeStatement = R"(
     END LOOP;
   END $$)";
 
+/// Follows kInputClause on the source. Returns each view's name, owner and query, and whether its result does
+/// not depend on the rows of another materialized view, which the tenant refreshes first.
+constexpr const char* kDefinitionsQuery = R"(
+  SELECT v.oid::regclass, relowner::regrole, pg_get_viewdef(v.oid),
+    cardinality($1::regclass[]) = 1 OR NOT EXISTS (
+      SELECT FROM input LEFT JOIN pg_class c ON (c.tableoid, c.oid) = (catalog, id)
+      WHERE view_id = v.oid AND (c.relkind = 'm' AND id <> v.oid OR catalog = 'pg_proc'::regclass))
+  FROM pg_class v WHERE v.oid = ANY ($1::regclass[]) ORDER BY relpages)";
+
+/// The view's owner creates this function. As in a refresh, its query then has that role, which it cannot
+/// reset, and an empty search_path. The result is an error that the refresh in the tenant would raise too.
+constexpr const char* kCreateEvaluation = R"(
+  CREATE FUNCTION pg_temp.evaluate_view(query text, is_independent bool) RETURNS text LANGUAGE plpgsql
+  SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$ BEGIN
+    EXECUTE 'EXPLAIN (ANALYZE, TIMING OFF) ' || query;
+    RETURN '';
+  EXCEPTION WHEN OTHERS THEN
+    IF SQLSTATE ~ '^(42(?!501)|3F000|55000)' OR is_independent AND SQLSTATE ~ '^(21|22|P0)' THEN RETURN SQLERRM; END IF;
+    RAISE;
+  END $$)";
+
+/// These limit the load on the source.
+constexpr Duration kViewEvaluationTimeout = 10s;
+constexpr Duration kTotalEvaluationTimeout = 30s;
+
+constexpr const char* kQualifiedNamesHint =
+    "since PostgreSQL 17, the functions of a materialized view need qualified names or SET search_path";
+
+/// A function can raise a similar error of its own for a missing row.
+bool names_missing_object(const Status& status) {
+  return std::regex_search(
+      std::string(status.message()),
+      std::regex(R"(: ((relation|type|collation|text search \w+) ".*|function .*\)|operator) )"
+                 "does not exist"));
+}
+
+/// Returns the result of kCreateEvaluation for `row` of kDefinitionsQuery. Leaves `session` in a transaction.
+StatusOr<std::string> evaluate_view(PGconn* session, const PGresult* views, int row) {
+  RETURN_IF_ERROR(
+      run_statement(
+          session,
+          fmt::format("BEGIN READ WRITE; SET LOCAL statement_timeout = {}; SET LOCAL ROLE {}; {}; "
+                      "SET TRANSACTION READ ONLY",
+                      to_milliseconds(kViewEvaluationTimeout), PQgetvalue(views, row, 1), kCreateEvaluation))
+          .status());
+  return run_query(session, "SELECT pg_temp.evaluate_view($1, $2)",
+                   {PQgetvalue(views, row, 2), PQgetvalue(views, row, 3)});
+}
+
 /// During `cutover --back`, `url` is that of --from, with the application's timeouts and event triggers.
 StatusOr<Session> open_refresh_session(const std::string& url) {
   ASSIGN_OR_RETURN(Session session, open_session(url));
@@ -139,20 +188,35 @@ Status refresh_materialized_views(const std::string& tenant_url, const SourceSet
   return OkStatus();
 }
 
+StatusOr<bool> evaluate_views_in_source(const SourceDatabase& source_database) {
+  ASSIGN_OR_RETURN(const Session session, open_refresh_session(source_database.get_url()));
+  RETURN_IF_ERROR(run_statement(session.get(), "SET search_path = pg_catalog, pg_temp").status());
+  ASSIGN_OR_RETURN(const std::string view_names, run_query(session.get(), kViewsQuery, {"true"}));
+  if (view_names == "{}") return true;
+  ASSIGN_OR_RETURN(const QueryResult views,
+                   run_statement(session.get(), std::string(kInputClause) + kDefinitionsQuery, {view_names}));
+  const TimePoint deadline = Clock::now() + kTotalEvaluationTimeout;
+  bool are_all_evaluated = true;
+  for (int row = 0; row < PQntuples(views.get()); ++row) {
+    if (Clock::now() >= deadline) return false;
+    const StatusOr<std::string> error = evaluate_view(session.get(), views.get(), row);
+    if (!run_statement(session.get(), "ROLLBACK").ok()) return false;
+    are_all_evaluated &= error.ok();
+    if (!error.ok() || error->empty()) continue;
+    const Status status =
+        make_error(StatusCode::kFailedPrecondition, "the materialized view {} cannot be refreshed: {}",
+                   PQgetvalue(views.get(), row, 0), *error);
+    return names_missing_object(status) ? add_context(status, kQualifiedNamesHint) : status;
+  }
+  return are_all_evaluated;
+}
+
 Status try_refresh_without_rows(const SourceDatabase& source_database, const std::string& tenant_url,
                                 const SourceSettings& settings) {
   ASSIGN_OR_RETURN(const std::string view_names, read_populated_views(source_database));
   Status status = refresh_materialized_views(tenant_url, settings, view_names);
   if (!absl::IsInvalidArgument(status)) return status;
-  // A function can raise a similar error of its own for a missing row.
-  if (std::regex_search(
-          std::string(status.message()),
-          std::regex(R"(: ((relation|type|collation|text search \w+) ".*|function .*\)|operator) )"
-                     "does not exist"))) {
-    return add_context(
-        status,
-        "since PostgreSQL 17, the functions of a materialized view need qualified names or SET search_path");
-  }
+  if (names_missing_object(status)) return add_context(status, kQualifiedNamesHint);
   ASSIGN_OR_RETURN(const std::string input_name, run_query(source_database, R"(
     SELECT relname FROM pg_class WHERE NOT relispopulated AND strpos($1, format('"%s" has not been populated', relname)) > 0)",
                                                            {std::string(status.message())}));

@@ -18,6 +18,10 @@ Status clear_unpopulated_views(const SourceDatabase& source_database, const std:
 Status refresh_materialized_views(const std::string& tenant_url, const SourceSettings& settings,
                                   const std::string& view_names);
 
+/// Runs the query of each populated view on the source's rows, read-only, and fails if the tenant's refresh
+/// would. Returns false if a timeout, a missing privilege or a standby has left that open for a view.
+StatusOr<bool> evaluate_views_in_source(const SourceDatabase& source_database);
+
 /// Refreshes the views in a tenant whose tables are empty. Fails only for a cause that rows would not remove,
 /// and that no catalog records: a function's body names a missing object, or a view that is unpopulated in
 /// the source.

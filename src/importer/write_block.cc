@@ -191,9 +191,12 @@ Status WriteBlock::check_no_open_transactions() const {
 
 Status WriteBlock::exclude_superusers(TimePoint deadline) const {
   RETURN_IF_ERROR(check_no_open_transactions());
-  if (!is_superuser_) return OkStatus();
-  return add_context(add_write_guards(source_database_, deadline),
-                     "cannot guard the tables against superusers");
+  Status status = add_context(add_write_guards(source_database_, is_superuser_, deadline),
+                              "cannot guard the tables against superusers");
+  if (status.ok() || is_superuser_) return status;
+  // A provider can forbid the guards, and the role has no means to change that.
+  fmt::print(stderr, "note: {}\n", status.message());
+  return OkStatus();
 }
 
 Status WriteBlock::commit(std::string_view slot_name) const {

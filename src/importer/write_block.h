@@ -25,8 +25,8 @@ class WriteBlock {
   /// Closes the database to ordinary roles, makes it read-only by default and ends its sessions and
   /// background workers, including those that are starting.
   [[nodiscard]] Status begin(TimePoint deadline) const;
-  /// Fails if a process that the block has not ended or kept out stays in a transaction. If --from names a
-  /// superuser, no session can write to a table afterwards.
+  /// Fails if a process that the block has not ended or kept out stays in a transaction. Then adds the
+  /// guards of write_guards.h.
   [[nodiscard]] Status exclude_superusers(TimePoint deadline) const;
   /// Fails unless the block has lasted since `begin`. Afterwards no cutover undoes it. `slot_name` identifies
   /// the tenant, and stays in the parameter baton_import.slot.

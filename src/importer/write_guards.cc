@@ -6,20 +6,21 @@ namespace baton::importer {
 namespace {
 
 constexpr Duration kDropLockTimeout = 1s;
+constexpr Duration kMinLockTimeout = 2s;
 
-/// The function's owner can read the catalogs even if the role of the statement cannot.
+/// The functions' owner can read the catalogs even if the role of the statement cannot.
 constexpr std::string_view kCreateFunction = R"(
-  CREATE SCHEMA {0};
-  CREATE FUNCTION {0}.refuse_write() RETURNS trigger LANGUAGE plpgsql
+  CREATE OR REPLACE FUNCTION {schema}.{name}() RETURNS {type} LANGUAGE plpgsql
   SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$ BEGIN
-    IF EXISTS (SELECT FROM pg_database d JOIN pg_db_role_setting ON (setdatabase, setrole) = (d.oid, 0), unnest(setconfig) AS entry
-               WHERE datname = current_database() AND datconnlimit = 0 AND entry ~ '^baton_import[.](cutover|slot)=') THEN
+    IF {condition} AND EXISTS (
+        SELECT FROM pg_database d JOIN pg_db_role_setting ON (setdatabase, setrole) = (d.oid, 0), unnest(setconfig) AS entry
+        WHERE datname = current_database() AND datconnlimit = 0 AND entry ~ '{setting_pattern}') THEN
       RAISE read_only_sql_transaction USING
-        MESSAGE = format('cannot execute %s on table %s: a cutover has closed the database', tg_op, tg_relid::regclass),
+        MESSAGE = format('cannot execute %s: a cutover has closed the database', {statement}),
         HINT = 'Connect to the database that has replaced it, or run the statements that the cutover printed.';
     END IF;
-    RETURN NULL;
-  END $$)";
+    {return_statement};
+  END $$;)";
 
 /// Returns the OID of the function, if it exists.
 constexpr std::string_view kFunctionQuery = R"(
@@ -28,7 +29,8 @@ constexpr std::string_view kFunctionQuery = R"(
 
 constexpr const char* kFiringEventTriggersQuery = R"(
   SELECT string_agg(quote_ident(evtname), ', ') FROM pg_event_trigger
-  WHERE evtenabled IN ('A', 'R') AND evtevent IN ('ddl_command_start', 'ddl_command_end')
+  WHERE evtevent IN ('ddl_command_start', 'ddl_command_end') AND evtname <> 'baton_write_block'
+    AND evtenabled::text IN ('A', CASE current_setting('session_replication_role') WHEN 'replica' THEN 'R' ELSE 'O' END)
     AND current_setting('event_triggers', true) IS DISTINCT FROM 'off')";
 
 /// An autovacuum that prevents a wraparound does not yield its lock.
@@ -41,8 +43,11 @@ StatusOr<Session> open_guard_session(const SourceDatabase& database, Duration lo
   RETURN_IF_ERROR(disable_event_triggers(session.get()));
   // The commit of the block flushes the asynchronous ones.
   RETURN_IF_ERROR(
-      run_statement(session.get(), fmt::format("SET lock_timeout = {}; SET synchronous_commit = off; {}",
-                                               to_milliseconds(lock_timeout), kNoTimeoutsQuery))
+      run_statement(
+          session.get(),
+          fmt::format(
+              "SET lock_timeout = {}; SET synchronous_commit = off; SET client_min_messages = warning; {}",
+              to_milliseconds(lock_timeout), kNoTimeoutsQuery))
           .status());
   return session;
 }
@@ -59,11 +64,42 @@ Status run_in_batches(PGconn* session, const std::string& query, std::string_vie
   return OkStatus();
 }
 
+/// Only a superuser can store the record of a block, or create an event trigger.
+std::string make_guard_definitions(bool is_superuser) {
+  using fmt::literals::operator""_a;
+  const char* setting_pattern =
+      is_superuser ? "^baton_import[.](cutover|slot)=" : "^default_transaction_read_only=on$";
+  const auto define_function = [&](auto... arguments) {
+    return fmt::format(fmt::runtime(kCreateFunction), "schema"_a = kWriteGuardSchema,
+                       "setting_pattern"_a = setting_pattern, arguments...);
+  };
+  std::string definitions =
+      define_function("name"_a = "refuse_write", "type"_a = "trigger", "condition"_a = "true",
+                      "statement"_a = "concat(tg_op, ' on table ', tg_relid::regclass)",
+                      "return_statement"_a = "RETURN NULL");
+  if (!is_superuser) return definitions;
+  // A user maintains and ends the reverse subscription in the closed database.
+  definitions += define_function("name"_a = "refuse_schema_change", "type"_a = "event_trigger",
+                                 "condition"_a = "tg_tag !~ ' (PUBLICATION|SUBSCRIPTION)$'",
+                                 "statement"_a = "tg_tag", "return_statement"_a = "RETURN");
+  return definitions +
+         fmt::format(
+             "DROP EVENT TRIGGER IF EXISTS {0}; "
+             "CREATE EVENT TRIGGER {0} ON ddl_command_start EXECUTE PROCEDURE {0}.refuse_schema_change()",
+             kWriteGuardSchema);
+}
+
 }  // namespace
 
-Status add_write_guards(const SourceDatabase& database, TimePoint deadline) {
-  ASSIGN_OR_RETURN(const Session session,
-                   open_guard_session(database, std::max<Duration>(deadline - Clock::now(), 2s)));
+Status add_write_guards(const SourceDatabase& database, bool is_superuser, TimePoint deadline) {
+  // Another owner could replace the function, so its schema fails the creation unless it can be dropped.
+  ASSIGN_OR_RETURN(const std::string function_id,
+                   run_query(database, fmt::format(kFunctionQuery, kWriteGuardSchema) +
+                                           " AND (rolsuper OR rolname = current_user)"));
+  if (function_id.empty()) RETURN_IF_ERROR(drop_write_guards(database));
+  const Duration lock_timeout =
+      is_superuser ? std::max<Duration>(deadline - Clock::now(), kMinLockTimeout) : kMinLockTimeout;
+  ASSIGN_OR_RETURN(const Session session, open_guard_session(database, lock_timeout));
   ASSIGN_OR_RETURN(const std::string trigger_names, run_query(session.get(), kFiringEventTriggersQuery));
   if (!trigger_names.empty()) {
     fmt::print(stderr,
@@ -72,20 +108,20 @@ Status add_write_guards(const SourceDatabase& database, TimePoint deadline) {
                trigger_names);
     return OkStatus();
   }
-  // Another owner could replace the function, so its schema fails the creation.
-  ASSIGN_OR_RETURN(
-      const std::string function_id,
-      run_query(session.get(), fmt::format(kFunctionQuery, kWriteGuardSchema) + " AND rolsuper"));
-  if (function_id.empty())
-    RETURN_IF_ERROR(run_statement(session.get(), fmt::format(kCreateFunction, kWriteGuardSchema)).status());
-  // The workers of extensions, such as pg_cron's launcher, keep writing to their own tables.
+  const std::string create_schema =
+      function_id.empty() ? fmt::format("CREATE SCHEMA {};", kWriteGuardSchema) : "";
+  RETURN_IF_ERROR(
+      run_statement(session.get(), create_schema + make_guard_definitions(is_superuser)).status());
+  // pg_cron's launcher and a tenant's compute keep writing to their own tables.
   return run_in_batches(session.get(),
                         fmt::format(R"(
     SELECT format('CREATE TRIGGER {0} BEFORE INSERT OR UPDATE OR DELETE OR TRUNCATE ON %s '
                   'EXECUTE PROCEDURE {0}.refuse_write()', oid::regclass)
-    FROM ({1}) AS followed WHERE {2} AND oid NOT IN (SELECT tgrelid FROM pg_trigger WHERE tgname = '{0}'))",
+    FROM ({1}) AS followed
+    WHERE ({2} OR (pg_identify_object('pg_class'::regclass, oid, 0)).identity !~ '^"?(baton"?[.]|cron"?[.]"?job_run_details)')
+      AND pg_has_role(relowner, 'USAGE') AND oid NOT IN (SELECT tgrelid FROM pg_trigger WHERE tgname = '{0}'))",
                                     kWriteGuardSchema, kFollowedTables, kIsNoExtensionMember),
-                        kCancelAutovacuum);
+                        is_superuser ? kCancelAutovacuum : "");
 }
 
 Status drop_write_guards(const SourceDatabase& database) {
@@ -98,8 +134,12 @@ Status drop_write_guards(const SourceDatabase& database) {
       "SELECT format('DROP TRIGGER %I ON %s', tgname, tgrelid::regclass) FROM pg_trigger WHERE tgfoid = " +
           function_id,
       /*prefix=*/""));
-  return run_statement(session.get(),
-                       fmt::format("DROP FUNCTION {0}.refuse_write(); DROP SCHEMA {0}", kWriteGuardSchema))
+  return run_statement(
+             session.get(),
+             fmt::format(
+                 "DROP EVENT TRIGGER IF EXISTS {0}; DROP FUNCTION IF EXISTS {0}.refuse_schema_change(); "
+                 "DROP FUNCTION {0}.refuse_write(); DROP SCHEMA {0}",
+                 kWriteGuardSchema))
       .status();
 }
 

@@ -183,22 +183,51 @@ def test_closed_database_refuses_the_writes_of_a_superuser_until_it_is_reopened(
             "DELETE FROM scan",
             "TRUNCATE scan",
             "MERGE INTO parcel USING (SELECT) AS one_row ON false WHEN NOT MATCHED THEN INSERT DEFAULT VALUES",
+            "CREATE TABLE invoice AS SELECT 1",
+            "ALTER TABLE parcel ADD weight int",
         ):
             with pytest.raises(psycopg.errors.ReadOnlySqlTransaction, match="a cutover has closed the database"):
                 execute_on(closed_url, f"BEGIN READ WRITE; {statement}; COMMIT")
         execute_on(other_url, "TRUNCATE parcel; INSERT INTO scan VALUES (1)")
         if is_back:
-            assert execute_on(other_url, "SELECT tgname FROM pg_trigger") == []
+            assert (
+                execute_on(other_url, "SELECT tgname FROM pg_trigger UNION SELECT evtname FROM pg_event_trigger") == []
+            )
         else:
             wait_until(lambda: execute_on(closed_url, "TABLE scan") == [(1,)], "the reverse subscription")
         execute_on(closed_url, next(line for line in lines if "READ WRITE" in line))
-        execute_on(closed_url, INSERT_PARCEL)
+        execute_on(closed_url, f"{INSERT_PARCEL}; CREATE TABLE invoice ()")
 
 
-def test_import_of_a_reopened_source_omits_its_write_guards(shared_cluster):
-    with start_source(shared_cluster) as depot:
+def test_closed_source_refuses_writes_to_the_table_of_an_extension(shared_cluster):
+    build_extensions()
+    with start_source(shared_cluster, shared_preload_libraries="pg_cron", **{"cron.database_name": "depot"}) as depot:
+        execute_on(depot.url, "CREATE EXTENSION pg_cron")
         prepare_direction(depot, is_back=False)
-        execute_on(depot.url, next(line for line in depot.run("cutover").splitlines() if "READ WRITE" in line))
+        depot.run("cutover")
+
+        with pytest.raises(psycopg.errors.ReadOnlySqlTransaction, match="a cutover has closed the database"):
+            execute_on(depot.url, "BEGIN READ WRITE; SELECT cron.schedule('@daily', 'SELECT'); COMMIT")
+        execute_on(depot.url, "BEGIN READ WRITE; DELETE FROM cron.job_run_details; COMMIT")
+
+
+def test_source_that_its_owner_has_closed_refuses_the_writes_of_a_superuser(shared_cluster):
+    with start_source(shared_cluster, is_superuser=False) as depot:
+        prepare_direction(depot, is_back=False)
+        lines = depot.run("cutover").splitlines()
+
+        with pytest.raises(psycopg.errors.ReadOnlySqlTransaction, match="a cutover has closed the database"):
+            execute_on(depot.superuser_url, f"BEGIN READ WRITE; {INSERT_PARCEL}; COMMIT")
+        execute_on(depot.superuser_url, next(line for line in lines if "READ WRITE" in line))
+        execute_on(depot.url, INSERT_PARCEL)
+
+
+@pytest.mark.parametrize("is_superuser", [False, True])
+def test_import_of_a_reopened_source_omits_its_write_guards(shared_cluster, is_superuser):
+    with start_source(shared_cluster, is_superuser) as depot:
+        prepare_direction(depot, is_back=False)
+        lines = depot.run("cutover").splitlines()
+        execute_on(depot.superuser_url, next(line for line in lines if "READ WRITE" in line))
         shared_cluster.run("tenant", "delete", "depot", "--purge")
         depot.run("import", "--follow", "--map-role=postgres=app")
 
@@ -206,4 +235,4 @@ def test_import_of_a_reopened_source_omits_its_write_guards(shared_cluster):
         assert execute_on(depot.get_tenant_url(), query) == []
         assert "has all data" in depot.run("cutover")
         with pytest.raises(psycopg.errors.ReadOnlySqlTransaction):
-            execute_on(depot.url, f"BEGIN READ WRITE; {INSERT_PARCEL}; COMMIT")
+            execute_on(depot.superuser_url, f"BEGIN READ WRITE; {INSERT_PARCEL}; COMMIT")

@@ -77,8 +77,19 @@ def test_protection_begins_once_the_copy_is_complete(shared_cluster):
                CREATE MATERIALIZED VIEW tax AS SELECT get_rate(); REFRESH MATERIALIZED VIEW rate WITH NO DATA""",
             '"rate" has not been populated',
         ),
+        (
+            """CREATE TABLE rate AS SELECT 7 AS id; CREATE FUNCTION get_rate(int) RETURNS int LANGUAGE plpgsql
+                 AS 'BEGIN RETURN (TABLE rate); END';
+               CREATE MATERIALIZED VIEW tax AS SELECT get_rate(id) FROM rate""",
+            "need qualified names",
+        ),
+        (
+            """CREATE TABLE rate AS SELECT 7 AS id; CREATE MATERIALIZED VIEW tax AS SELECT 1 / id FROM rate;
+               UPDATE rate SET id = 0""",
+            "public.tax cannot be refreshed: division by zero",
+        ),
     ],
-    ids=["extension_version", "unqualified_name", "unpopulated_view"],
+    ids=["extension_version", "unqualified_name", "unpopulated_view", "call_for_a_row", "invalid_row"],
 )
 def test_check_finds_what_only_a_restore_shows(shared_cluster, schema, expected_text):
     with start_source(shared_cluster, is_version_15=True) as depot:
@@ -87,10 +98,23 @@ def test_check_finds_what_only_a_restore_shows(shared_cluster, schema, expected_
         assert expected_text in depot.get_refusal("import", "--check")
         assert "depot" not in shared_cluster.run("tenant", "list").stdout
         message = depot.get_refusal("import")
-        output_before_copy, copy_marker, _ = message.partition("into tenant depot")
-        assert expected_text in output_before_copy
-        # Rows can prevent the error of a refresh, so only the copy decides about a view.
-        assert bool(copy_marker) == ("MATERIALIZED VIEW" in schema)
+        assert expected_text in message and "into tenant depot" not in message
+
+
+def test_query_of_a_view_runs_read_only_as_its_owner_in_the_source(shared_cluster):
+    with start_source(shared_cluster) as depot:
+        execute_on(
+            depot.url,
+            """CREATE ROLE analyst;
+               CREATE FUNCTION get_rate() RETURNS int LANGUAGE plpgsql AS 'BEGIN RETURN 1; END';
+               CREATE MATERIALIZED VIEW tax AS SELECT get_rate();
+               ALTER MATERIALIZED VIEW tax OWNER TO analyst;
+               CREATE OR REPLACE FUNCTION get_rate() RETURNS int LANGUAGE plpgsql AS $$ BEGIN
+                 BEGIN RESET ROLE; EXCEPTION WHEN insufficient_privilege THEN END;
+                 RAISE 'role=% read_only=%', current_user, current_setting('transaction_read_only'); END $$""",
+        )
+
+        assert "role=analyst read_only=on" in depot.get_refusal("import")
 
 
 def test_trial_accepts_a_table_name_from_a_row(shared_cluster):
@@ -104,6 +128,7 @@ def test_trial_accepts_a_table_name_from_a_row(shared_cluster):
                CREATE MATERIALIZED VIEW total AS SELECT count_sales()""",
         )
 
+        assert "no obstacle" in depot.run("import", "--check")
         assert "trying the schema" in depot.run("import")
         assert execute_on(depot.get_tenant_url(), "TABLE total") == [(1,)]
 
