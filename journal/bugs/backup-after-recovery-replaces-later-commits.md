@@ -12,8 +12,8 @@ two ways to continue: restore the copy, or use another bucket.
 **Failed attempt.** The error and the manual at first also offered the deletion of the index, a regression that an independent tester (a model) found:
 it dropped the only copy of a moved and purged tenant. That advice is removed.
 
-**Remainder.** The recovery deletes the former WAL, so a recovered history that is longer than the copy and differs from it is noticed only
-if a run came before the recovery. A recovery by a controller of 0.2.0 stores no end.
+**Remainder.** A recovered history that is longer than the copy and differs from it had [a later fix](late-first-backup-replaces-diverged-copy.md).
+A recovery by a controller of 0.2.0 stores no end.
 
 **Cost.** Such a tenant has no new backup until the operator chooses, also if the additional WAL has no commit. The comparison reads every
 batch once.

@@ -17,10 +17,7 @@ the former timelines too, takes a replaced timeline's sealed end as certain unle
 The second fix still replaced the copy if the first run after the return to a snapshot came only after the retention. Each copy now has the term
 of its last commit, which a run looks up in the keepers' history if the WAL is gone.
 
-**Remainder.** Without the WAL, nothing shows the divergence of a copy by 0.2.0, of streamed commits beyond the index, of an ended timeline, or
-after the keepers have forgotten that term, which takes 33 to 65 starts of a primary. An independent tester (a model) reproduced the last three, whose
-scripts are in `tests/known_issues`. Not tried: a cluster that records the ids of its runs would notice an index of a later one, and could then refuse
-whatever it cannot compare.
+The third fix still accepted what it could not compare: see [the next one](late-first-backup-replaces-diverged-copy.md).
 
 **Cost.** At its start, a run reads each batch's header and up to eight parts per timeline from each bucket; not measured. The comparison is
 made once per run. Each copy asks the keepers once more.

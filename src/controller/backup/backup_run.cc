@@ -9,6 +9,7 @@
 #include "consensus/term_history.h"
 #include "controller/backup/concurrency.h"
 #include "controller/backup/restoration.h"
+#include "controller/backup/run_records.h"
 #include "controller/backup/tenant_holds.h"
 #include "controller/operation/state_machine.h"
 #include "controller/tenant/archive_assessment.h"
@@ -120,7 +121,34 @@ Task<StatusOr<std::shared_ptr<BackupRun>>> BackupRun::begin(Cluster* cluster, pr
   run->copies_ = run->committed_copies_;
   // The previous run may have added a tenant since the first read.
   CO_RETURN_IF_ERROR(co_await run->refresh_records());
+  CO_ASSIGN_OR_RETURN(const PreviousRun previous, co_await read_previous_run(cluster, run->bucket_));
+  if (previous.is_unknown) CO_RETURN_IF_ERROR(co_await run->mark_unproven_copies());
+  run->run_record_ = previous.record;
+  CO_RETURN_IF_ERROR(co_await run->record_progress());
   co_return run;
+}
+
+Task<Status> BackupRun::record_progress() {
+  CO_ASSIGN_OR_RETURN(run_record_, co_await advance_run_record(&cluster_, bucket_, run_record_));
+  co_return OkStatus();
+}
+
+Task<Status> BackupRun::mark_unproven_copies() {
+  std::vector<uint64_t> timelines;
+  // A cluster that knows a tenant's last timeline has itself replaced the former ones.
+  for (const auto& [id, last] : last_committed_records_) {
+    const auto own = all_records_.find(last.timeline());
+    const bool has_same_end = own != all_records_.end() && last.has_history_end() &&
+                              own->second.history_end().time_us() == last.history_end().time_us();
+    if (known_timelines_.contains(last.timeline()) && !has_same_end &&
+        !(last.has_history_end() && has_retention_ended(last)))
+      timelines.push_back(last.timeline());
+  }
+  for (const Status& status :
+       co_await run_for_each(timelines.size(), kConcurrentTimelineCount,
+                             [&](size_t index) { return store_divergence_marker(timelines[index]); }))
+    CO_RETURN_IF_ERROR(status);
+  co_return OkStatus();
 }
 
 Task<Status> BackupRun::refresh_records() {
@@ -247,8 +275,9 @@ Task<Status> BackupRun::record_divergence(TenantRecord record, std::string diffe
 Task<Status> BackupRun::check_stored_divergence(TenantRecord record, uint64_t timeline, bool contains_copy) {
   if (!diverged_timelines_.contains(timeline)) co_return OkStatus();
   if (!contains_copy)
-    co_return make_divergence_error(record,
-                                    fmt::format("other commits on timeline {}", TimelineId(timeline)));
+    co_return make_divergence_error(
+        record, fmt::format("other commits on timeline {}, or ones that the cluster can no longer compare",
+                            TimelineId(timeline)));
   CO_RETURN_IF_ERROR(co_await call_bucket(
       [&] { return backup::set_divergence_marker(bucket_, timeline, /*is_diverged=*/false); }));
   diverged_timelines_.erase(timeline);
@@ -282,11 +311,12 @@ Task<Status> BackupRun::compare_wal(TenantRecord record) {
                       }));
   if (comparison == backup::WalComparison::kDifferent)
     co_return co_await record_divergence(record, fmt::format("other commits before {}", lsn));
-  if (comparison == backup::WalComparison::kUnknown) CO_RETURN_IF_ERROR(co_await compare_terms(record));
+  bool contains_copy = lsn == copied_lsn;
+  if (comparison == backup::WalComparison::kUnknown) {
+    CO_ASSIGN_OR_RETURN(contains_copy, co_await compare_terms(record, copied_lsn));
+  }
   // Only a restored history has no keepers.
-  co_return co_await check_stored_divergence(
-      record, timeline,
-      !record.has_keepers() || (comparison == backup::WalComparison::kEqual && lsn == copied_lsn));
+  co_return co_await check_stored_divergence(record, timeline, contains_copy || !record.has_keepers());
 }
 
 Task<StatusOr<proto::LogState>> BackupRun::read_committed_log(TenantRecord record) {
@@ -296,13 +326,17 @@ Task<StatusOr<proto::LogState>> BackupRun::read_committed_log(TenantRecord recor
   co_return *std::ranges::max_element(states, {}, get_stored_commit_lsn);
 }
 
-Task<Status> BackupRun::compare_terms(TenantRecord record) {
-  if (record.has_history_end() || !committed_copies_.contains(record.timeline())) co_return OkStatus();
+Task<StatusOr<bool>> BackupRun::compare_terms(TenantRecord record, Lsn copied_lsn) {
+  if (copied_lsn <= Lsn(record.start_lsn())) co_return true;
+  if (record.has_history_end() || !committed_copies_.contains(record.timeline())) co_return false;
   const proto::CommittedPosition position = committed_copies_.at(record.timeline()).commit_position();
   CO_ASSIGN_OR_RETURN(const proto::LogState log, co_await read_committed_log(record));
-  if (position.lsn() > get_stored_commit_lsn(log) || log_client::contains_end(log, position))
-    co_return OkStatus();
-  co_return co_await record_divergence(record, fmt::format("other commits before {}", Lsn(position.lsn())));
+  if (position.lsn() > get_stored_commit_lsn(log)) co_return false;
+  if (!log_client::contains_end(log, position))
+    co_return co_await record_divergence(record, fmt::format("other commits before {}", Lsn(position.lsn())));
+  // Streamed WAL has no term, so the term of `position` must reach the copy's end.
+  const proto::TermStart& term = consensus::find_end_term(log.history(), copied_lsn);
+  co_return position.term() != 0 && term.term() == position.term() && term.nonce() == position.nonce();
 }
 
 bool BackupRun::has_final_copy(uint64_t timeline) const {
@@ -564,6 +598,8 @@ Task<StatusOr<proto::BackupReport>> back_up_once(Cluster* cluster, proto::Create
                               [&](size_t index) { return copy_with_retries(run.get(), timelines[index]); });
     for (size_t index = 0; index < timelines.size(); ++index) results[timelines[index]] = statuses[index];
   }
+  // The copies must not be discarded because etcd has failed since the run began.
+  (co_await run->record_progress()).IgnoreError();
   CO_RETURN_IF_ERROR(co_await run->commit_index());
   proto::BackupReport report;
   backup::Copies copies = run->get_committed_copies();

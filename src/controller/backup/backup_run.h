@@ -23,6 +23,8 @@ class BackupRun {
   /// Has page servers copy every commit of the timeline so far. Returns false if objects remain. The index
   /// gets the result at the next commit_index.
   Task<StatusOr<bool>> copy_timeline(uint64_t timeline);
+  /// Makes the run unknown to every earlier snapshot of the site, also to one that was taken during the run.
+  Task<Status> record_progress();
   /// With `may_skip`, an unchanged index is not written. Returns Aborted once another run has begun.
   Task<Status> commit_index(bool may_skip = false);
   /// Without `includes_objects`, it deletes only batches.
@@ -51,7 +53,11 @@ class BackupRun {
   Task<StatusOr<Lsn>> archive_committed_wal(proto::TenantRecord record);
   /// Returns the state of the keeper that knows the greatest commit position of an active timeline.
   Task<StatusOr<proto::LogState>> read_committed_log(proto::TenantRecord record);
-  Task<Status> compare_terms(proto::TenantRecord record);
+  /// Returns whether the keepers' terms prove that the cluster has the copy up to `copied_lsn`. Fails if they
+  /// show a divergence.
+  Task<StatusOr<bool>> compare_terms(proto::TenantRecord record, Lsn copied_lsn);
+  /// Stores a divergence marker for each copy that an unknown run may have extended.
+  Task<Status> mark_unproven_copies();
   [[nodiscard]] Status check_last_timeline(const proto::TenantRecord& record) const;
   Task<Status> check_former_timelines(proto::TenantRecord record);
   Task<Status> compare_wal(proto::TenantRecord record);
@@ -77,6 +83,7 @@ class BackupRun {
   const std::vector<std::string> tenant_names_;
   const backup::Bucket bucket_ = backup::open_bucket(settings_);
   backup::IndexWriter writer_;
+  proto::BackupRunRecord run_record_;
   bool is_writing_index_ = false;
   /// A failed write may have taken effect.
   bool is_index_known_ = true;

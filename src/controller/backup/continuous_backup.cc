@@ -10,6 +10,7 @@ constexpr Duration kStepInterval = 250ms;
 constexpr Duration kStreamRequestInterval = 500ms;
 constexpr Duration kStreamRequestTimeout = 1s;
 constexpr Duration kStreamEndsInterval = 1s;
+constexpr Duration kProgressInterval = 5s;
 /// Compaction and expiry change a timeline without new WAL.
 constexpr Duration kIdleCopyInterval = 6h;
 constexpr Duration kMinStallDuration = 5s;
@@ -30,6 +31,8 @@ void ContinuousBackup::start() {
                               &stream_error_));
   spawn(executor, repeat_step(shared_from_this(), &ContinuousBackup::store_stream_ends, kStreamEndsInterval,
                               &stream_ends_error_));
+  spawn(executor, repeat_step(shared_from_this(), &ContinuousBackup::record_progress, kProgressInterval,
+                              &progress_error_));
   spawn(executor,
         repeat_step(shared_from_this(), &ContinuousBackup::collect_garbage, copy_interval_, &garbage_error_));
 }
@@ -197,6 +200,17 @@ Task<Status> ContinuousBackup::store_stream_ends() {
   CO_RETURN_IF_ERROR(co_await call_bucket(
       [&] { return backup::write_stream_ends(backup::open_bucket(job_.bucket()), ends); }));
   stored_stream_ends_ = std::move(ends);
+  co_return OkStatus();
+}
+
+Task<Status> ContinuousBackup::record_progress() {
+  const std::shared_ptr<BackupRun> run = run_;
+  if (!run) co_return OkStatus();
+  uint64_t lsn_sum = 0;
+  for (const auto& [timeline, copy] : run->get_committed_copies()) lsn_sum += get_position(timeline).lsn();
+  if (lsn_sum == recorded_lsn_sum_) co_return OkStatus();
+  CO_RETURN_IF_ERROR(co_await run->record_progress());
+  recorded_lsn_sum_ = lsn_sum;
   co_return OkStatus();
 }
 

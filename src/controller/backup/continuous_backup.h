@@ -45,6 +45,7 @@ class ContinuousBackup : public std::enable_shared_from_this<ContinuousBackup> {
                               uint64_t timeline);
   Task<Status> assign_streams();
   Task<Status> store_stream_ends();
+  Task<Status> record_progress();
   Task<Status> collect_garbage();
   /// Returns what a restoration would reach, which is nothing before the timeline's first committed copy.
   [[nodiscard]] proto::StreamPosition get_position(uint64_t timeline) const;
@@ -60,10 +61,13 @@ class ContinuousBackup : public std::enable_shared_from_this<ContinuousBackup> {
   TimePoint commit_time_ = TimePoint::max();
   std::map<uint64_t, TimelineState> states_;
   backup::StreamEnds stored_stream_ends_;
+  /// The sum of all positions at the last record_progress.
+  uint64_t recorded_lsn_sum_ = 0;
   int collection_count_ = 0;
   Status index_error_;
   Status stream_error_;
   Status stream_ends_error_;
+  Status progress_error_;
   Status garbage_error_;
 };
 

@@ -72,9 +72,12 @@ Transition commit_replacement(const StepContext& context) {
   if (context.operation.has_recovery()) {
     (*transition.tenant->mutable_settings())[kDataLostAfterParameter] =
         to_string(Lsn(observations.plan.start_lsn()));
-    // The surviving WAL can end within a record, after the successor's start.
+    // The surviving WAL can end within a record, after the successor's start. Beyond a fork, a backup may
+    // have the discarded history.
+    const uint64_t fork_lsn = observations.replacement.fork_lsn();
     (*transition.tenant->mutable_restored_end_lsns())[replaced.timeline()] =
-        std::max(observations.replacement.end_lsn(), observations.plan.start_lsn());
+        fork_lsn != 0 ? fork_lsn
+                      : std::max(observations.replacement.end_lsn(), observations.plan.start_lsn());
   }
   proto::TenantRecovery& result = *transition.operation.mutable_replacement() = observations.replacement;
   result.set_old_timeline(replaced.timeline());

@@ -2,48 +2,22 @@
 
 import contextlib
 import shutil
-from pathlib import Path
 
 import psycopg
 import pytest
 
-from support.monitoring import get_http_addresses, list_metric_values
+from support.forked_logs import STORAGE_NODE_IDS, attach_first_history, write_two_histories
 from support.rpc import call_node
 from support.waiting import wait_until
-
-STORAGE_NODE_IDS = ["keeper-1", "keeper-2", "keeper-3", "etcd-1", "pageserver-1", "pageserver-2", "blob-1"]
 
 
 @pytest.mark.parametrize("longer_history", ["first", "second"])
 def test_diverged_tenant_stops_and_is_recovered_with_the_longer_history(new_cluster, tmp_path, longer_history):
     cluster = new_cluster
     cluster.start()
+    write_two_histories(cluster, tmp_path, longer_history)
 
-    def insert_rows(history):
-        row_count = 5000 if history == longer_history else 10
-        cluster.query("INSERT INTO notes SELECT %s FROM generate_series(1, %s)", (history, row_count))
-        cluster.run("tenant", "flush", "main")
-
-    cluster.query("CREATE TABLE notes AS SELECT 'common' AS history")
-    directories = {node_id: Path(cluster.get_node(node_id)["data_dir"]) for node_id in STORAGE_NODE_IDS}
-    cluster.stop()
-    for node_id, directory in directories.items():
-        shutil.copytree(directory, tmp_path / node_id, ignore=shutil.ignore_patterns("*.sock"))
-    cluster.start()
-    insert_rows("first")
-    cluster.stop()
-    directories["keeper-2"].rename(directories["keeper-2"].with_name("first-history"))
-    for node_id, directory in directories.items():
-        shutil.rmtree(directory, ignore_errors=True)
-        shutil.move(tmp_path / node_id, directory)
-    cluster.start()
-    insert_rows("second")
-
-    cluster.kill_node("keeper-2", wipe=True)
-    directories["keeper-2"].with_name("first-history").rename(directories["keeper-2"])
-    cluster.start_node("keeper-2")
-    addresses = get_http_addresses(cluster).values()
-    wait_until(lambda: list_metric_values(addresses, "baton_keeper_log_is_diverged", "main") == [1] * 3, "the fork")
+    attach_first_history(cluster)
     assert cluster.get_tenant()["state"] == "diverged"
     with pytest.raises(psycopg.OperationalError, match="diverged"):
         cluster.query("SELECT 1")

@@ -7,9 +7,10 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from support.control_plane import list_etcd_keys, make_s3_client
+from support.control_plane import call_etcd, encode_base64, list_etcd_keys, make_s3_client
 from support.items import create_item_tenant, insert_item, list_items, run_sql
 from support.page_store import get_timeline, list_objects
+from support.processes import freeze_tree, resume_processes
 from support.second_bucket import SecondBucket, destroy_site, replace_objects, wait_for_expiry, wait_for_streams
 from support.waiting import wait_until
 
@@ -190,6 +191,135 @@ def test_first_run_after_the_retention_keeps_a_copy_with_other_commits(site, buc
     assert {entry["name"]: entry["state"] for entry in entries} == {"diverged": "failed", "continued": "active"}
     bucket.run_backup(bucket, "restore", "--accept-data-loss")
     assert list_items(bucket.get_url("diverged")) == [1, 2]
+
+
+def remove_objects(site, substring):
+    keys = list_objects(site, substring)
+    assert keys
+    for key in keys:
+        make_s3_client(site).delete_object(Bucket="baton", Key=key)
+
+
+def write_beyond_copy(site, name):
+    """Commits more WAL than the copy has, and deletes the WAL at the copy's end, as the retention would."""
+    run_sql(site.get_url(name), "CREATE TABLE filler AS SELECT generate_series(1, 50000)")
+    site.run("tenant", "flush", name)
+    prefix = f"{get_timeline(site, name)}/wal/"
+    expired_keys = list_objects(site, prefix)
+    insert_item(site.get_url(name), 3)
+    point = insert_item(site.get_url(name), 4)
+    site.run("tenant", "flush", name)
+    return point, expired_keys
+
+
+def end_timelines_without_compared_wal(site, names):
+    """Continues each of names beyond its copy, and then does what the name says."""
+    for name in names:
+        point, expired_keys = write_beyond_copy(site, name)
+        timeline = get_timeline(site, name)
+        if name in ("restored", "expired"):
+            site.run("tenant", "restore", name, "--at", point)
+        if name in ("undeleted", "purged"):
+            site.run("tenant", "delete", name, *["--purge"] * (name == "purged"))
+        if name == "undeleted":
+            site.run("tenant", "undelete", name)
+        if name == "expired":
+            site.run("tenant", "set", name, "--retention=1s")
+            wait_for_expiry(site, timeline)
+        for key in expired_keys:
+            make_s3_client(site).delete_object(Bucket="baton", Key=key)
+
+
+@pytest.mark.parametrize("names", [("restored", "undeleted"), ("expired", "purged")], ids="-".join)
+def test_first_run_after_a_snapshot_keeps_the_copies_of_ended_timelines(site, bucket, tmp_path, names):
+    for name in names:
+        insert_item(create_item_tenant(site, name), 1)
+    take_snapshot(site, tmp_path / "snapshot")
+    for name in names:
+        insert_item(site.get_url(name), 2)
+    bucket.run_backup(site, "create")
+
+    revert_site(site, tmp_path / "snapshot")
+    end_timelines_without_compared_wal(site, names)
+    # This run compares neither copy, and the next one knows it.
+    site.create_tenant("other", "--no-start")
+    bucket.run_backup(site, "create", "--tenant=other")
+    error = bucket.read_error(site, "create")
+
+    assert all(f'keeps its copy of tenant "{name}"' in error for name in set(names) - {"purged"})
+    bucket.run_backup(bucket, "restore", "--accept-data-loss")
+    assert {name: list_items(bucket.get_url(name)) for name in names} == dict.fromkeys(names, [1, 2])
+
+
+def test_first_run_after_a_snapshot_keeps_streamed_commits_without_wal_to_compare(site, bucket, tmp_path):
+    insert_item(create_item_tenant(site, "depot"), 1)
+    # The index gets a term that the snapshot has, because the tenant starts no primary until its next client.
+    site.run("tenant", "set", "depot", "--suspend-after=1s")
+    wait_until(lambda: not site.get_tenant("depot")["primary"], "the suspension")
+    take_snapshot(site, tmp_path / "snapshot")
+    bucket.run_backup(site, "create", "--continuous")
+    insert_item(site.get_url("depot"), 2)
+    wait_for_streams(site)
+
+    revert_site(site, tmp_path / "snapshot")
+    end_timelines_without_compared_wal(site, ["depot"])
+
+    assert "keeps its copy" in bucket.read_error(site, "create")
+    bucket.run_backup(bucket, "restore", "--accept-data-loss")
+    assert list_items(bucket.get_url("depot")) == [1, 2]
+
+
+def test_snapshot_during_a_continuous_backup_does_not_know_its_later_commits(site, bucket, tmp_path):
+    def read_run_record():
+        [key] = list_objects(bucket, "baton-backup/runs/")
+        return make_s3_client(bucket).get_object(Bucket="baton", Key=key)["Body"].read()
+
+    def has_recorded_progress():
+        insert_item(site.get_url("restored"), 2)
+        records.add(read_run_record())
+        # The snapshot can have the successor of the first record, which was then still being written.
+        return len(records) >= 3
+
+    insert_item(create_item_tenant(site, "restored"), 1)
+    bucket.run_backup(site, "create", "--continuous")
+    processes = [process for node in site.get_status()["nodes"] for process in freeze_tree(node["pid"])]
+    subprocess.run(["cp", "-a", "--sparse=always", site.directory, tmp_path / "snapshot"], check=True)
+    records = {read_run_record()}
+    resume_processes(processes)
+    wait_until(has_recorded_progress, "two later records of the run", interval=1)
+    wait_for_streams(site)
+    expected = list_items(site.get_url("restored"))
+
+    bucket.stop_node("blob-1")
+    revert_site(site, tmp_path / "snapshot")
+    site.run("backup", "stop")
+    end_timelines_without_compared_wal(site, ["restored"])
+    bucket.start_node("blob-1")
+
+    assert "keeps its copy" in bucket.read_error(site, "create")
+    bucket.run_backup(bucket, "restore", "--accept-data-loss")
+    assert list_items(bucket.get_url("restored")) == expected
+
+
+@pytest.mark.parametrize("lost_record", ["etcd", "bucket", "second_bucket"])
+def test_known_run_needs_no_wal_to_compare(site, bucket, lost_record):
+    """Release 0.2.0 writes no record to the second bucket."""
+    insert_item(create_item_tenant(site, "restored"), 1)
+    bucket.run_backup(site, "create")
+    end_timelines_without_compared_wal(site, ["restored"])
+    if lost_record == "etcd":
+        [key] = list_etcd_keys(site, "/baton/v1/backup_runs/")
+        call_etcd(site, "kv/deleterange", {"key": encode_base64(key)})
+    elif lost_record == "bucket":
+        remove_objects(site, "backup-runs/")
+    else:
+        remove_objects(bucket, "baton-backup/runs/")
+
+    bucket.run_backup(site, "create")
+
+    assert not list_objects(bucket, "diverged/")
+    bucket.run_backup(bucket, "restore", "--accept-data-loss")
+    assert list_items(bucket.get_url("restored")) == [1, 3, 4]
 
 
 def test_recovered_site_takes_over_the_copy_of_a_held_tenant_that_has_expired(site, bucket):

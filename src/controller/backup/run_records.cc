@@ -1,0 +1,70 @@
+#include "controller/backup/run_records.h"
+
+#include "catalog/records.h"
+#include "common/crypto.h"
+#include "controller/backup/concurrency.h"
+
+namespace baton::controller {
+namespace {
+
+using proto::BackupRunRecord;
+
+std::string get_last_run_key(const Cluster& cluster) {
+  return fmt::format("runs/{:016x}", cluster.node.catalog->get_header().catalog_id());
+}
+std::string get_object_key(uint64_t series_id) { return fmt::format("backup-runs/{:016x}", series_id); }
+std::string get_etcd_key(uint64_t series_id) {
+  return fmt::format("/baton/v1/backup_runs/{:016x}", series_id);
+}
+
+/// Returns the greatest sequence of the series that the cluster has recorded. Either store suffices, since
+/// etcd can be lost and the bucket can be replaced by an older copy.
+Task<StatusOr<uint64_t>> read_own_sequence(Cluster* cluster, uint64_t series_id) {
+  CO_ASSIGN_OR_RETURN(const auto stored, co_await cluster->call_etcd([&](catalog::EtcdClient& etcd) {
+    return catalog::read_record<BackupRunRecord>(etcd, get_etcd_key(series_id));
+  }));
+  BackupRunRecord record;
+  const Status status = co_await call_bucket(
+      [&] { return backup::read_message(*cluster->node.object_store, get_object_key(series_id), record); });
+  if (!absl::IsNotFound(status) && !absl::IsDataLoss(status)) CO_RETURN_IF_ERROR(status);
+  co_return std::max(stored.record ? stored.record->sequence() : 0, status.ok() ? record.sequence() : 0);
+}
+
+}  // namespace
+
+Task<StatusOr<PreviousRun>> read_previous_run(Cluster* cluster, backup::Bucket bucket) {
+  const std::string key = get_last_run_key(*cluster);
+  BackupRunRecord record;
+  const Status status = co_await call_bucket([&] { return backup::read_message(*bucket.root, key, record); });
+  if (absl::IsNotFound(status)) co_return PreviousRun();
+  if (absl::IsDataLoss(status)) co_return PreviousRun{.is_unknown = true};
+  CO_RETURN_IF_ERROR(status);
+  CO_ASSIGN_OR_RETURN(const uint64_t own_sequence, co_await read_own_sequence(cluster, record.series_id()));
+  if (own_sequence < record.sequence()) co_return PreviousRun{.is_unknown = true};
+  record.set_sequence(own_sequence);
+  co_return PreviousRun{.record = record};
+}
+
+Task<StatusOr<BackupRunRecord>> advance_run_record(Cluster* cluster, backup::Bucket bucket,
+                                                   BackupRunRecord previous) {
+  const uint64_t series_id = previous.series_id() != 0 ? previous.series_id() : generate_random_id();
+  const auto advance_sequence = [&](std::optional<BackupRunRecord>& record) {
+    const uint64_t sequence = std::max(record ? record->sequence() : 0, previous.sequence()) + 1;
+    record.emplace().set_series_id(series_id);
+    record->set_sequence(sequence);
+    return OkStatus();
+  };
+  CO_ASSIGN_OR_RETURN(const auto record, co_await cluster->call_etcd([&](catalog::EtcdClient& etcd) {
+    return catalog::modify_record<BackupRunRecord>(etcd, get_etcd_key(series_id), advance_sequence);
+  }));
+  const std::string key = get_last_run_key(*cluster);
+  const BackupRunRecord next = record.value_or(BackupRunRecord());
+  const std::string content = encode_stored_message(next);
+  CO_RETURN_IF_ERROR(co_await call_bucket([&] {
+    RETURN_IF_ERROR(cluster->node.object_store->put(get_object_key(series_id), content));
+    return bucket.root->put(key, content);
+  }));
+  co_return next;
+}
+
+}  // namespace baton::controller
