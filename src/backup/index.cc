@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "backup/wal_gaps.h"
 #include "catalog/timeline_records.h"
 #include "common/compression.h"
 #include "common/crypto.h"
@@ -239,6 +240,7 @@ proto::BackupReport::Entry describe_copy(const TenantRecord& record, const proto
   entry.set_end_lsn(copy.end_lsn());
   entry.set_time_us(copy.time_us());
   entry.set_is_final(copy.is_final());
+  for (const proto::WalGap& gap : list_lost_wal(copy)) *entry.add_lost_wal() = gap;
   entry.set_error(std::string(error.message()));
   return entry;
 }

@@ -1,6 +1,7 @@
 #include "backup/verification.h"
 
 #include "backup/index.h"
+#include "backup/wal_gaps.h"
 #include "log_client/wal_archive.h"
 
 namespace baton::backup {
@@ -79,10 +80,7 @@ Status check_wal_is_complete(const Bucket& bucket, const proto::BackupEntry& ent
   ASSIGN_OR_RETURN(const auto gaps, list_wal_gaps(bucket.objects, TimelineId(entry.record().timeline()),
                                                   Lsn(copy.wal_start_lsn()), Lsn(copy.end_lsn())));
   for (const proto::WalGap& gap : gaps) {
-    const auto contains_gap = [&](const proto::WalGap& known) {
-      return known.start_lsn() <= gap.start_lsn() && gap.end_lsn() <= known.end_lsn();
-    };
-    if (std::ranges::any_of(copy.wal_gaps(), contains_gap)) continue;
+    if (contains_wal_gaps({copy.wal_gaps().begin(), copy.wal_gaps().end()}, {gap})) continue;
     return make_error(StatusCode::kDataLoss, "the WAL from {} to {} is missing, which restore points need",
                       Lsn(gap.start_lsn()), Lsn(gap.end_lsn()));
   }

@@ -5,6 +5,7 @@
 
 #include "backup/index.h"
 #include "backup/verification.h"
+#include "backup/wal_gaps.h"
 #include "cli/commands.h"
 #include "cli/table.h"
 #include "common/file.h"
@@ -73,6 +74,13 @@ Status print_report(BackupReport report, bool is_json) {
       fmt::print(stderr, "baton: tenant {}, timeline {}: {}\n", entry.name(), timeline, entry.error());
       ++error_count;
     }
+    if (!entry.lost_wal().empty()) {
+      fmt::print(stderr,
+                 "baton: tenant {}, timeline {}: the copy lacks the WAL {}, which the cluster had lost. "
+                 "Restore points in that range can fail\n",
+                 entry.name(), timeline,
+                 backup::format_wal_gaps({entry.lost_wal().begin(), entry.lost_wal().end()}));
+    }
     if (entry.state() == "replaced" && entry.error().empty() && !is_json) continue;
     const bool has_copy = entry.time_us() != 0;
     const std::string time =
@@ -137,6 +145,11 @@ StatusOr<BackupReport> wait_for_status(ClusterClient& cluster, std::string_view 
 /// Prints `report`, in which each deleted tenant that `reply` holds needs a final copy.
 Status print_creation_report(const BackupReport& reply, BackupReport report, bool is_json) {
   Status status;
+  if (std::ranges::any_of(report.entries(), &BackupReport::Entry::has_new_lost_wal)) {
+    status = absl::DataLossError(
+        "the copy has every commit, but lacks restore points. `baton tenant flush` uploads the WAL that "
+        "keepers still have. Repeat this command to copy that, or to continue without it");
+  }
   for (const uint64_t timeline : reply.held_timelines()) {
     const auto entry = std::ranges::find(*report.mutable_entries(), timeline, &BackupReport::Entry::timeline);
     if (entry == report.mutable_entries()->end()) {

@@ -146,9 +146,10 @@ Task<StatusOr<Json>> flush_tenant(Call* call) {
   CO_RETURN_IF_ERROR((co_await controller::flush_tenant(call->cluster, request)).status());
   Json result = {{"name", tenant.name()}};
   // The flush itself needs no access of the controller to object storage.
-  const auto gaps = co_await list_lost_wal(call->cluster, tenant);
+  const auto gaps = co_await repair_lost_wal(call->cluster, tenant);
   if (!gaps.ok()) result["wal_check_error"] = std::string(gaps.status().message());
-  for (const proto::WalGap& gap : gaps.value_or(std::vector<proto::WalGap>())) {
+  if (gaps.ok()) CO_RETURN_IF_ERROR(co_await report_new_lost_wal(call->cluster, tenant, *gaps));
+  for (const proto::WalGap& gap : gaps.value_or(backup::WalGaps())) {
     result["lost_wal"].push_back(
         {{"start_lsn", to_string(Lsn(gap.start_lsn()))}, {"end_lsn", to_string(Lsn(gap.end_lsn()))}});
   }

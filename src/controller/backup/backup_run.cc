@@ -4,6 +4,7 @@
 
 #include "backup/garbage.h"
 #include "backup/jobs.h"
+#include "backup/object_copy.h"
 #include "backup/wal_comparison.h"
 #include "catalog/timeline_records.h"
 #include "consensus/term_history.h"
@@ -13,6 +14,7 @@
 #include "controller/backup/tenant_holds.h"
 #include "controller/operation/state_machine.h"
 #include "controller/tenant/archive_assessment.h"
+#include "controller/tenant/lost_wal.h"
 #include "controller/tenant/retention.h"
 #include "controller/tenant/retention_clock.h"
 #include "controller/tenant/tenant_flush.h"
@@ -119,6 +121,8 @@ Task<StatusOr<std::shared_ptr<BackupRun>>> BackupRun::begin(Cluster* cluster, pr
   }));
   run->adopt_committed_index();
   run->copies_ = run->committed_copies_;
+  for (const auto& [timeline, copy] : run->copies_)
+    run->known_lost_wal_[timeline] = backup::list_lost_wal(copy);
   // The previous run may have added a tenant since the first read.
   CO_RETURN_IF_ERROR(co_await run->refresh_records());
   CO_ASSIGN_OR_RETURN(const PreviousRun previous, co_await read_previous_run(cluster, run->bucket_));
@@ -465,8 +469,25 @@ Task<StatusOr<bool>> BackupRun::attempt_copy(TenantRecord record, proto::Timelin
   copy.set_wal_start_lsn(wal.start_lsn());
   copy.set_end_lsn(wal.end_lsn());
   *copy.mutable_wal_gaps() = wal.gaps();
+  CO_RETURN_IF_ERROR(co_await include_retained_wal(record, &copy));
   copies_[record.timeline()] = std::move(copy);
   co_return true;
+}
+
+Task<Status> BackupRun::include_retained_wal(TenantRecord record, proto::TimelineCopy* copy) {
+  if (copy->wal_start_lsn() <= record.start_lsn() && copy->wal_gaps().empty()) co_return OkStatus();
+  co_return co_await call_bucket([&] {
+    ASSIGN_OR_RETURN(const Lsn retained_lsn, read_retained_lsn(*cluster_.node.object_store, record));
+    copy->set_retained_lsn(retained_lsn.value);
+    if (retained_lsn >= Lsn(copy->wal_start_lsn())) return OkStatus();
+    // The second bucket may have the only copy of that WAL, which it deletes below wal_start_lsn.
+    copy->set_wal_start_lsn(retained_lsn.value);
+    ASSIGN_OR_RETURN(const backup::WalGaps gaps,
+                     backup::list_wal_gaps(bucket_.objects, TimelineId(record.timeline()), retained_lsn,
+                                           Lsn(copy->end_lsn())));
+    copy->mutable_wal_gaps()->Assign(gaps.begin(), gaps.end());
+    return OkStatus();
+  });
 }
 
 void BackupRun::adopt_committed_index() {
@@ -503,6 +524,9 @@ proto::BackupReport::Entry BackupRun::describe_timeline(const TenantRecord& reco
                                                         const Status& error) const {
   proto::BackupReport::Entry entry = backup::describe_copy(record, copy, error);
   const uint64_t timeline = record.timeline();
+  entry.set_has_new_lost_wal(!backup::contains_wal_gaps(
+      known_lost_wal_.contains(timeline) ? known_lost_wal_.at(timeline) : backup::WalGaps(),
+      backup::list_lost_wal(copy)));
   if (!record.has_history_end() || !records_.contains(timeline)) return entry;
   if (const auto ids = awaited_ids_.find(timeline); ids != awaited_ids_.end())
     entry.mutable_awaited_nodes()->Add(ids->second.begin(), ids->second.end());

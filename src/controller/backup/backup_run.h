@@ -1,6 +1,7 @@
 #pragma once
 
 #include "backup/index.h"
+#include "backup/wal_gaps.h"
 #include "controller/cluster.h"
 
 namespace baton::controller {
@@ -50,6 +51,8 @@ class BackupRun {
 
  private:
   Task<StatusOr<bool>> attempt_copy(proto::TenantRecord record, proto::TimelineCopy previous);
+  /// Extends `copy` to the oldest restore point, if the cluster's bucket lacks the beginning of that WAL.
+  Task<Status> include_retained_wal(proto::TenantRecord record, proto::TimelineCopy* copy);
   Task<StatusOr<Lsn>> archive_committed_wal(proto::TenantRecord record);
   /// Returns the state of the keeper that knows the greatest commit position of an active timeline.
   Task<StatusOr<proto::LogState>> read_committed_log(proto::TenantRecord record);
@@ -105,6 +108,8 @@ class BackupRun {
   std::set<uint64_t> verified_timelines_;
   /// The timelines with a divergence marker in the bucket.
   std::set<uint64_t> diverged_timelines_;
+  /// What the index had when the run began, by timeline.
+  std::map<uint64_t, backup::WalGaps> known_lost_wal_;
   /// The results of find_former_copy_end.
   std::map<uint64_t, uint64_t> former_copy_ends_;
   /// By held timeline.

@@ -95,10 +95,24 @@ def test_wal_that_the_cluster_itself_lacks_is_no_damage_of_the_copy(cluster, buc
     make_s3_client(cluster).delete_object(Bucket="baton", Key=sorted(list_objects(cluster, prefix))[1])
     for key in list_objects(bucket, prefix):
         make_s3_client(bucket).delete_object(Bucket="baton", Key=key)
-    bucket.run_backup(cluster, "create", "--tenant=depot")
-    bucket.run_backup(cluster, "verify")
+    assert "lacks restore points" in bucket.read_error(cluster, "create", "--tenant=depot")
+    for arguments in (["create", "--tenant=depot"], ["verify"]):
+        assert "which the cluster had lost" in bucket.run_backup(cluster, *arguments).stderr
     with replace_objects(bucket, min(list_objects(bucket, prefix))):
         assert "is missing" in bucket.read_error(cluster, "verify")
+
+
+def test_copy_keeps_the_oldest_wal_that_the_cluster_has_lost(cluster, bucket):
+    prefix = create_old_wal(cluster, bucket)
+    copied_keys = set(list_objects(bucket, prefix))
+    for key in sorted(list_objects(cluster, prefix))[:-1]:
+        make_s3_client(cluster).delete_object(Bucket="baton", Key=key)
+
+    assert "lacks" not in bucket.run_backup(cluster, "create", "--tenant=depot").stderr
+
+    assert copied_keys <= set(list_objects(bucket, prefix))
+    make_s3_client(bucket).delete_object(Bucket="baton", Key=min(copied_keys))
+    assert "lacks restore points" in bucket.read_error(cluster, "create", "--tenant=depot")
 
 
 @pytest.fixture

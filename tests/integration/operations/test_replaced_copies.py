@@ -315,6 +315,8 @@ def test_known_run_needs_no_wal_to_compare(site, bucket, lost_record):
     else:
         remove_objects(bucket, "baton-backup/runs/")
 
+    # Unlike the retention, this test has deleted WAL of restore points.
+    assert "lacks restore points" in bucket.read_error(site, "create")
     bucket.run_backup(site, "create")
 
     assert not list_objects(bucket, "diverged/")

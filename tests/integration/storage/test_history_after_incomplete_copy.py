@@ -130,7 +130,24 @@ def test_flush_names_lost_restore_points_and_the_others_remain(new_cluster):
     assert get_digest(cluster, TENANT) == current_digest
 
 
-def test_flush_prints_the_retained_wal_that_an_older_copy_lacks(new_cluster):
+def test_flush_uploads_the_lost_wal_that_the_keepers_still_have(new_cluster):
+    cluster = new_cluster
+    start_with_items(cluster, node_options={})
+    cluster.run("tenant", "flush", TENANT)
+    # The keepers retain WAL for a page server that is behind.
+    cluster.stop_node(cluster.get_tenant(TENANT)["pageservers"][1])
+    with lose_uploads(cluster):
+        update_items(cluster, TENANT)
+        expected = get_digest(cluster, TENANT)
+        [(lsn,)] = cluster.query("SELECT pg_current_wal_flush_lsn()::text", name=TENANT)
+        update_items(cluster, TENANT)
+        cluster.run("tenant", "flush", TENANT)
+
+    assert json.loads(cluster.run("tenant", "flush", TENANT, "--json", timeout=60).stdout) == {"name": TENANT}
+    assert read_branch(cluster, "past", lsn) == expected
+
+
+def test_flush_fails_once_for_the_retained_wal_that_an_older_copy_lacks(new_cluster):
     def list_lost_ranges():
         result = cluster.run("tenant", "flush", TENANT, "--json", timeout=60)
         ranges = [(gap["start_lsn"], gap["end_lsn"]) for gap in json.loads(result.stdout).get("lost_wal", [])]
@@ -147,9 +164,11 @@ def test_flush_prints_the_retained_wal_that_an_older_copy_lacks(new_cluster):
         cluster.query("CREATE TABLE staging AS SELECT repeat('x', 500) FROM generate_series(1, 60000)", name=TENANT)
         cluster.run("tenant", "flush", TENANT)
 
+    result = cluster.run("tenant", "flush", TENANT, check=False, timeout=60)
     ranges = list_lost_ranges()
 
-    assert ranges
+    assert result.returncode == 1 and f"from {ranges[0][0]} to {ranges[0][1]}" in result.stderr
+    assert f"between lsn={ranges[0][0]} and" in result.stderr
     comparison = "SELECT %s::pg_lsn <= %s::pg_lsn, %s::pg_lsn <= %s::pg_lsn"
     assert cluster.query(comparison, [kept_lsn, ranges[0][0], lost_lsn, ranges[-1][1]]) == [(True, True)]
     cluster.run("tenant", "set", TENANT, "--retention", "1s")
