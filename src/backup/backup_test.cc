@@ -6,6 +6,7 @@
 #include "backup/verification.h"
 #include "backup/wal_batch.h"
 #include "backup/wal_comparison.h"
+#include "backup/xid_ranges.h"
 #include "common/file.h"
 #include "common/testing.h"
 #include "log_client/wal_archive.h"
@@ -269,6 +270,17 @@ TEST(BackupTest, AnotherClusterMustRestoreADeletedTenantBeforeItTakesTheIndexOve
   Records unfinished = make_history(9);
   unfinished.at(kTimeline.value).mutable_history_end()->set_time_us(INT64_MAX);
   EXPECT_FALSE(take_over(make_history(9), unfinished, /*is_expired=*/false));
+}
+
+TEST(BackupTest, RecoveriesOfOneTenantClaimDistantRanges) {
+  const Bucket bucket(std::make_shared<MemoryStore>());
+  std::set<uint64_t> ranges;
+  for (int count = 0; count < 200; ++count) {
+    const uint64_t range = claim_xid_range(bucket, TenantId(1)).value();
+    for (const uint64_t other : ranges)
+      ASSERT_GE(std::max(range, other) - std::min(range, other), count < 8 ? 64 : 2);
+    ranges.insert(range);
+  }
 }
 
 }  // namespace

@@ -50,7 +50,10 @@ struct LogWatcher::Implementation : std::enable_shared_from_this<Implementation>
           }
           if (self->table.update_state(keeper_id, state)) self->report_change(TimelineId(state.timeline()));
         });
-    router->add_handler<proto::Pong>([](const rpc::Responder&, proto::Pong&&, std::string_view) {});
+    router->add_handler<proto::Pong>(
+        [self, keeper_id](const rpc::Responder&, proto::Pong&& pong, std::string_view) {
+          self->confirmation_times[keeper_id] = TimePoint(TimePoint::duration(pong.id()));
+        });
     return router;
   }
 
@@ -83,7 +86,9 @@ struct LogWatcher::Implementation : std::enable_shared_from_this<Implementation>
     int unanswered_probe_count = 0;
     while (connection->is_open() && is_needed(keeper_id)) {
       const uint64_t frame_count = connection->get_received_frame_count();
-      connection->send(proto::Ping());
+      proto::Ping ping;
+      ping.set_id(Clock::now().time_since_epoch().count());
+      connection->send(ping);
       co_await closed->wait(Clock::now() + kProbeInterval);
       unanswered_probe_count =
           connection->get_received_frame_count() == frame_count ? unanswered_probe_count + 1 : 0;
@@ -103,6 +108,7 @@ struct LogWatcher::Implementation : std::enable_shared_from_this<Implementation>
       [this](const auto& keeper_id, const auto& request) { send_request(keeper_id, request); }};
   /// Has an entry while maintain_stream runs for the keeper; the entry is null between connections.
   absl::flat_hash_map<std::string, rpc::ConnectionPtr> streams;
+  absl::flat_hash_map<std::string, TimePoint> confirmation_times;
   bool is_stopped = false;
 };
 
@@ -126,6 +132,11 @@ void LogWatcher::unwatch(TimelineId timeline) { implementation_->table.unwatch(t
 
 const consensus::QuorumView* LogWatcher::find_view(TimelineId timeline) const {
   return implementation_->table.find_view(timeline);
+}
+
+TimePoint LogWatcher::get_confirmation_time(const std::string& keeper_id) const {
+  const auto time = implementation_->confirmation_times.find(keeper_id);
+  return time == implementation_->confirmation_times.end() ? TimePoint() : time->second;
 }
 
 }  // namespace baton::log_client

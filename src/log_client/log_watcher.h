@@ -28,6 +28,9 @@ class LogWatcher {
   /// Returns null unless the log is watched. Valid until unwatch.
   [[nodiscard]] const consensus::QuorumView* find_view(TimelineId timeline) const;
 
+  /// Returns when the last ping that the keeper has answered was sent. Its states can lack later changes.
+  [[nodiscard]] TimePoint get_confirmation_time(const std::string& keeper_id) const;
+
  private:
   struct Implementation;
   std::shared_ptr<Implementation> implementation_;

@@ -152,6 +152,18 @@ proto::StreamPosition ContinuousBackup::get_position(uint64_t timeline) const {
   return position;
 }
 
+proto::StreamPosition ContinuousBackup::get_verifiable_position(uint64_t timeline) const {
+  proto::StreamPosition position = get_position(timeline);
+  if (position.lsn() == 0 || !states_.contains(timeline)) return position;
+  const proto::StreamPosition& recorded = states_.at(timeline).recorded;
+  const proto::TimelineCopy& copy = run_->get_committed_copies().at(timeline);
+  if (const uint64_t lsn = std::max(recorded.lsn(), copy.end_lsn()); lsn < position.lsn()) {
+    position.set_lsn(lsn);
+    position.set_time_us(std::max(recorded.time_us(), copy.time_us()));
+  }
+  return position;
+}
+
 Task<Status> ContinuousBackup::assign_streams() {
   const std::shared_ptr<BackupRun> run = run_;
   if (!run) co_return OkStatus();
@@ -187,19 +199,26 @@ Task<Status> ContinuousBackup::assign_streams() {
 }
 
 Task<Status> ContinuousBackup::store_stream_ends() {
-  if (!run_) co_return OkStatus();
+  const std::shared_ptr<BackupRun> run = run_;
+  if (!run) co_return OkStatus();
   backup::StreamEnds ends;
+  std::vector<proto::StreamPosition> positions;
   bool has_advanced = false;
-  for (const auto& [timeline, copy] : run_->get_committed_copies()) {
-    const Lsn lsn(get_position(timeline).lsn());
+  for (const auto& [timeline, copy] : run->get_committed_copies()) {
+    const Lsn lsn(positions.emplace_back(get_position(timeline)).lsn());
     if (lsn <= Lsn(copy.end_lsn())) continue;
     ends[timeline] = lsn;
     has_advanced |= !stored_stream_ends_.contains(timeline) || stored_stream_ends_.at(timeline) < lsn;
   }
-  if (!has_advanced) co_return OkStatus();
-  CO_RETURN_IF_ERROR(co_await call_bucket(
-      [&] { return backup::write_stream_ends(backup::open_bucket(job_.bucket()), ends); }));
-  stored_stream_ends_ = std::move(ends);
+  if (has_advanced) {
+    CO_RETURN_IF_ERROR(co_await call_bucket(
+        [&] { return backup::write_stream_ends(backup::open_bucket(job_.bucket()), ends); }));
+    stored_stream_ends_ = std::move(ends);
+  }
+  for (const proto::StreamPosition& position : positions) {
+    if (run == run_ && states_.contains(position.timeline()))
+      states_.at(position.timeline()).recorded = position;
+  }
   co_return OkStatus();
 }
 
@@ -238,7 +257,7 @@ proto::BackupReport ContinuousBackup::make_report() const {
   }
   backup::Copies copies = run_ ? run_->get_committed_copies() : backup::Copies();
   for (const auto& [timeline, record] : records) {
-    const proto::StreamPosition position = get_position(timeline);
+    const proto::StreamPosition position = get_verifiable_position(timeline);
     proto::TimelineCopy& copy = copies[timeline];
     copy.set_end_lsn(position.lsn());
     copy.set_time_us(position.time_us());

@@ -25,6 +25,8 @@ class ContinuousBackup : public std::enable_shared_from_this<ContinuousBackup> {
   struct TimelineState {
     /// The highest that a page server has reported.
     proto::StreamPosition streamed;
+    /// The latest position whose WAL the index or the stream ends account for.
+    proto::StreamPosition recorded;
     bool is_copying = false;
     /// Of the latest complete copy.
     std::optional<TimePoint> copy_time;
@@ -49,6 +51,9 @@ class ContinuousBackup : public std::enable_shared_from_this<ContinuousBackup> {
   Task<Status> collect_garbage();
   /// Returns what a restoration would reach, which is nothing before the timeline's first committed copy.
   [[nodiscard]] proto::StreamPosition get_position(uint64_t timeline) const;
+
+  /// As get_position, but without the batches whose deletion a verification would not notice yet.
+  [[nodiscard]] proto::StreamPosition get_verifiable_position(uint64_t timeline) const;
 
   Cluster& cluster_;
   const proto::BackupJob job_;

@@ -11,6 +11,8 @@ constexpr Duration kEmptyBatchInterval = 4s;
 /// Ends the streams of a node that has missed the end of the backup.
 constexpr Duration kRequestTimeout = 24h;
 constexpr Duration kCommitTimeout = 1s;
+/// The watcher pings twice a second.
+constexpr Duration kMaxStateAge = 1s;
 constexpr Duration kBusyDuration = 5min;
 constexpr size_t kMaxChunkBytes = kMiB;
 constexpr size_t kWalObjectBytes = 8 * kMiB;
@@ -72,7 +74,7 @@ Task<> WalStreams::run_stream(std::shared_ptr<Stream> stream) {
   }
 }
 
-Task<StatusOr<Lsn>> WalStreams::find_commit_lsn(catalog::TenantPtr tenant) {
+Task<StatusOr<proto::StreamPosition>> WalStreams::find_commit_position(catalog::TenantPtr tenant) {
   const TimelineId timeline(tenant->timeline());
   watcher_.watch(timeline, tenant->keepers());
   const consensus::QuorumView& view = *watcher_.find_view(timeline);
@@ -81,14 +83,27 @@ Task<StatusOr<Lsn>> WalStreams::find_commit_lsn(catalog::TenantPtr tenant) {
             state.writer().phase() == proto::Writer::NONE) &&
            state.writer().term() == state.term() && state.commit_lsn() == state.flush_lsn();
   };
-  // A suspended tenant costs no request.
-  if (view.has_quorum(is_idle)) {
-    Lsn lsn;
-    for (const auto& [keeper_id, state] : view.get_states()) lsn = std::max(lsn, Lsn(state.commit_lsn()));
-    co_return lsn;
+  proto::StreamPosition position;
+  position.set_time_us(get_unix_time_us());
+  // A suspended tenant costs no request. In a partition, the watcher keeps outdated states for some seconds.
+  const TimePoint now = Clock::now();
+  const auto is_recently_idle = [&](const proto::LogState& state) {
+    return is_idle(state) && now - watcher_.get_confirmation_time(state.keeper_id()) <= kMaxStateAge;
+  };
+  if (view.has_quorum(is_recently_idle)) {
+    Duration age{};
+    for (const auto& [keeper_id, state] : view.get_states()) {
+      position.set_lsn(std::max(position.lsn(), state.commit_lsn()));
+      if (is_recently_idle(state))
+        age = std::max<Duration>(age, now - watcher_.get_confirmation_time(keeper_id));
+    }
+    position.set_time_us(position.time_us() - std::chrono::ceil<std::chrono::microseconds>(age).count());
+    co_return position;
   }
-  co_return co_await log_client::find_current_commit_lsn(&client_, timeline, view.get_configuration(),
-                                                         kCommitTimeout);
+  CO_ASSIGN_OR_RETURN(const Lsn lsn, co_await log_client::find_current_commit_lsn(
+                                         &client_, timeline, view.get_configuration(), kCommitTimeout));
+  position.set_lsn(lsn.value);
+  co_return position;
 }
 
 Task<Status> WalStreams::copy_committed_wal(Stream* stream, log_client::LogReader* reader) {
@@ -97,8 +112,9 @@ Task<Status> WalStreams::copy_committed_wal(Stream* stream, log_client::LogReade
   const TimelineId timeline(stream->position.timeline());
   const catalog::TenantPtr tenant = node_.catalog->find_tenant(timeline);
   if (!tenant) co_return OkStatus();
-  const int64_t time_us = get_unix_time_us();
-  CO_ASSIGN_OR_RETURN(const Lsn commit_lsn, co_await find_commit_lsn(tenant));
+  CO_ASSIGN_OR_RETURN(const proto::StreamPosition committed, co_await find_commit_position(tenant));
+  const Lsn commit_lsn(committed.lsn());
+  const int64_t time_us = committed.time_us();
   reader->set_configuration(tenant->keepers());
   while (Lsn(stream->position.lsn()) < commit_lsn) {
     const Lsn lsn(stream->position.lsn());

@@ -31,7 +31,8 @@ class WalStreams {
 
   Task<> run_stream(std::shared_ptr<Stream> stream);
   Task<Status> copy_committed_wal(Stream* stream, log_client::LogReader* reader);
-  Task<StatusOr<Lsn>> find_commit_lsn(catalog::TenantPtr tenant);
+  /// Returns a committed position, with a time before which every acknowledged commit is below it.
+  Task<StatusOr<proto::StreamPosition>> find_commit_position(catalog::TenantPtr tenant);
   Task<Status> upload_wal_objects(TimelineId timeline, Lsn lsn, std::string_view wal);
   Task<Status> add_to_batch(proto::StreamPosition end, std::string_view wal);
   Task<> upload_batches();

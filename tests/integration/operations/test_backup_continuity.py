@@ -2,7 +2,7 @@
 
 import json
 import tomllib
-from datetime import datetime, timedelta
+from datetime import datetime, timedelta, timezone
 from pathlib import Path
 
 from support.api import ApiClient
@@ -10,6 +10,7 @@ from support.control_plane import make_s3_client
 from support.items import create_item_tenant, insert_item, list_items, run_sql
 from support.monitoring import get_http_addresses, list_metric_values
 from support.page_store import get_timeline, list_objects
+from support.processes import freeze_tree, resume_processes
 from support.second_bucket import wait_for_streams
 from support.waiting import wait_until
 
@@ -115,3 +116,28 @@ def test_ca_file_may_have_comments_in_any_encoding_but_needs_a_pem_certificate(c
     bucket.run_backup(cluster, "create")
     path.write_bytes(b"\x30\x82\x01")
     assert f"{path} has no PEM certificate" in bucket.read_error(cluster, "create")
+
+
+def test_suspended_tenant_is_complete_only_until_its_keepers_last_answered(cluster, bucket):
+    """A page server cannot tell frozen keepers from a partition, behind which the tenant can resume and commit."""
+
+    def count_stream_errors():
+        logs = [cluster.read_log(node["id"]) for node in cluster.list_nodes("pageserver")]
+        return sum(log.count("cannot copy the WAL of timeline") for log in logs)
+
+    cluster.run("tenant", "delete", "main", "--purge")
+    create_item_tenant(cluster, "depot", "--suspend-after=1s")
+    wait_until(lambda: not cluster.get_tenant("depot")["primary"], "the suspension")
+    bucket.run_backup(cluster, "create", "--continuous")
+    wait_for_streams(cluster)
+    error_count = count_stream_errors()
+    processes = [process for node in cluster.list_nodes("keeper") for process in freeze_tree(node["pid"])]
+    freeze_time = datetime.now(timezone.utc)
+    try:
+        wait_until(lambda: count_stream_errors() > error_count, "the failure of the stream")
+        [entry] = json.loads(cluster.run("backup", "status", "--json", check=False).stdout)["timelines"]
+    finally:
+        resume_processes(processes)
+
+    assert datetime.fromisoformat(entry["complete_until"]) <= freeze_time
+    wait_for_streams(cluster)

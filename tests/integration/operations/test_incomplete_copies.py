@@ -1,11 +1,13 @@
 """`backup verify` and `backup restore` succeed only for a copy with every commit and restore point."""
 
+import itertools
+
 import pytest
 
 from support.control_plane import make_s3_client
 from support.items import create_item_tenant, insert_item, list_items, run_sql
 from support.page_store import get_timeline, list_objects
-from support.second_bucket import replace_objects, wait_for_streams
+from support.second_bucket import destroy_site, replace_objects, wait_for_streams
 from support.waiting import wait_until
 
 STREAM_ENDS_KEY = "baton-backup/stream-ends"
@@ -64,6 +66,29 @@ def test_deletion_of_the_last_batches_is_reported(cluster, bucket):
         assert "streamed WAL from" in bucket.read_error(bucket, "restore", "--accept-data-loss")
         bucket.run_backup(cluster, "create")
         bucket.run_backup(cluster, "verify")
+
+
+def test_deletion_of_a_batch_is_reported_once_the_status_includes_it(cluster, bucket):
+    cluster.run("tenant", "delete", "main", "--purge")
+    url = create_item_tenant(cluster, "depot")
+    run_sql(url, "CREATE TABLE parcel (label text)")
+    bucket.run_backup(cluster, "create", "--continuous")
+    run_sql(url, "INSERT INTO parcel VALUES ('first')")
+    [path] = wait_until(lambda: list_objects(bucket, STREAM_ENDS_KEY), "the record of the stream's end").values()
+    bucket.run("blob", "fault", "--latency-ms=1000")
+    run_sql(url, "INSERT INTO parcel VALUES ('last-parcel-label')")
+    wait_for_streams(cluster)
+    # The site is lost at this moment.
+    stream_ends = path.read_bytes()
+    destroy_site(cluster)
+    bucket.stop_node("blob-1")
+    path.write_bytes(stream_ends)
+    batch_paths = [batch_path for _, batch_path in sorted(list_objects(bucket, "/batches/").items())]
+    for batch_path in itertools.dropwhile(lambda other: b"last-parcel-label" not in other.read_bytes(), batch_paths):
+        batch_path.unlink()
+    bucket.start_node("blob-1")
+
+    assert "streamed WAL from" in bucket.read_error(bucket, "verify")
 
 
 def create_old_wal(cluster, bucket):

@@ -1,10 +1,17 @@
 """A tenant from a backup assigns no transaction id that a lost site may have assigned."""
 
+from concurrent.futures import ThreadPoolExecutor
+
 import psycopg
 import pytest
 
+from support.control_plane import make_s3_client
 from support.items import create_item_tenant, insert_item, list_items, run_sql
+from support.page_store import list_objects
 from support.second_bucket import destroy_site
+
+EPOCHS_PER_RANGE = 64
+RANGE_COUNT = 1024
 
 
 def roll_back_transactions(url, count=2000):
@@ -77,3 +84,24 @@ def test_final_copy_does_not_prove_that_the_tenant_stayed_deleted(cluster, bucke
     url = bucket.get_url("depot")
     check_ids_are_skipped(url, [lost_xid])
     assert list_items(url) == [1] and run_sql(url, "SHOW baton.data_lost_after") != ""
+
+
+def test_recovery_takes_the_last_range_that_no_other_recovery_has_claimed(cluster, bucket):
+    def recover_range():
+        bucket.run_backup(bucket, "restore", "--accept-data-loss")
+        epoch = roll_back_transactions(bucket.get_url("depot"), 1) >> 32
+        bucket.run("tenant", "delete", "depot", "--purge")
+        return epoch // EPOCHS_PER_RANGE
+
+    create_item_tenant(cluster, "depot")
+    bucket.run_backup(cluster, "create", "--tenant=depot")
+    first_range = recover_range()
+    [key] = list_objects(bucket, "/xid-ranges/")
+    prefix, _, claimed_index = key.rpartition("/")
+    client = make_s3_client(bucket)
+    # These stand for the recoveries of other sites.
+    keys = [f"{prefix}/{(int(claimed_index) + offset) % RANGE_COUNT}" for offset in range(2, RANGE_COUNT)]
+    with ThreadPoolExecutor(16) as executor:
+        list(executor.map(lambda other: client.put_object(Bucket="baton", Key=other, Body=b"claim"), keys))
+
+    assert (recover_range() - first_range) % RANGE_COUNT == 1
