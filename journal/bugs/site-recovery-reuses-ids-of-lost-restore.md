@@ -9,8 +9,8 @@
 **Fix.** The first term skips two cycles of 1,024 ranges, which covers about 1,000 lost restores, and then to a random range. The record keeps that offset, so
 later restores to earlier points skip as far. A time or a random number alone could select a lost restore's range.
 
-Two recoveries from one copy leave no trace for each other, so they get the same range once in 1,024 times, and the second one can get the lower
-range. More ranges would make ids exceed the 2^53 that JSON numbers keep exactly.
+Two recoveries from one copy [claim different ranges](two-recoveries-share-transaction-ids.md), and the second one can get the lower
+one. More ranges would make ids exceed the 2^53 that JSON numbers keep exactly.
 
 **Cost.** A recovery uses two to three of the 32 cycles below 2^53. A page server of 0.2.0 still skips as before.
 

@@ -8,8 +8,12 @@
 
 **Fix.** The leading controller writes the streams' ends to the object `stream-ends`, and a tail that ends earlier counts as damaged.
 
-**Remainder.** The object lags by about two seconds, and a deletion that includes it is not noticed.
+That object lags by about two seconds, so `backup status` at first reported commits whose deletion `verify` then missed. It now reports only what the
+object or the index has. A bucket without a later batch equals that of a site that was lost before the upload, so no check can find more; `verify` prints the
+time up to which it has all commits.
 
-**Cost.** Up to one PUT a second, of which a versioned bucket keeps each.
+**Remainder.** A deletion that includes `stream-ends` is not noticed.
 
-**Test.** `test_deletion_of_the_last_batches_is_reported` in `tests/integration/operations/test_incomplete_copies.py` failed without the fix.
+**Cost.** Up to one PUT a second, of which a versioned bucket keeps each. `backup status` shows up to a second more lag than the metric.
+
+**Test.** `test_deletion_of_the_last_batches_is_reported` and `test_deletion_of_a_batch_is_reported_once_the_status_includes_it` in `tests/integration/operations/test_incomplete_copies.py` failed without the fix.

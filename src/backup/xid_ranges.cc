@@ -43,10 +43,10 @@ StatusOr<uint64_t> claim_xid_range(const Bucket& bucket, TenantId tenant_id) {
     const std::vector<uint64_t> ranges = list_best_ranges(claimed_ranges);
     const uint64_t range = ranges[generate_random_id() % ranges.size()];
     if (std::ranges::count(claimed_ranges, range) > 0) return range;
-    const Status status = bucket.root
-                              ->put_conditionally(fmt::format("{}{}", prefix, range),
-                                                  fmt::format("{:016x}", generate_random_id()), std::nullopt)
-                              .status();
+    Status status = bucket.root
+                        ->put_conditionally(fmt::format("{}{}", prefix, range),
+                                            fmt::format("{:016x}", generate_random_id()), std::nullopt)
+                        .status();
     if (status.ok()) return range;
     if (!absl::IsFailedPrecondition(status)) return status;
     claimed_ranges.push_back(range);

@@ -19,3 +19,11 @@ def lose_uploads(cluster, omitted_paths=()):
     shutil.rmtree(directory)
     copy_directory.rename(directory)
     cluster.start_node("blob-1")
+
+
+def repair_tenant(cluster, name):
+    """Flushes the tenant after lose_uploads. The first flush fails if it finds that restore points are lost."""
+    result = cluster.run("tenant", "flush", name, check=False, timeout=60)
+    if result.returncode != 0:
+        assert "repeat the flush to continue without them" in result.stderr, result.stderr
+        cluster.run("tenant", "flush", name, timeout=60)

@@ -90,7 +90,7 @@ Task<Status> report_new_lost_wal(Cluster* cluster, proto::TenantRecord tenant, W
     // A purge deletes every key of this prefix, also in release 0.2.0.
     const std::string key = fmt::format("{}/tail/lost-wal", TimelineId(tenant.timeline()));
     proto::LostWal reported;
-    const Status status = backup::read_message(*cluster->node.object_store, key, reported);
+    Status status = backup::read_message(*cluster->node.object_store, key, reported);
     if (status.ok() && backup::contains_wal_gaps({reported.gaps().begin(), reported.gaps().end()}, gaps))
       return OkStatus();
     if (is_retryable(status)) return status;

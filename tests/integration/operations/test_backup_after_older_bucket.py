@@ -12,7 +12,7 @@ def test_backup_of_an_unflushed_tenant_that_the_bucket_lacks(new_cluster, bucket
         insert_item(create_item_tenant(cluster, "depot"), 1)
         cluster.run("tenant", "flush", "depot")
 
-    bucket.run_backup(cluster, "create", "--tenant=depot")
+    assert "has every commit, but lacks restore points" in bucket.read_error(cluster, "create", "--tenant=depot")
 
     bucket.run_backup(bucket, "restore", "--tenant=depot", "--accept-data-loss")
     assert list_items(bucket.get_url("depot")) == [1]

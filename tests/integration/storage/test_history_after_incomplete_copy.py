@@ -7,7 +7,7 @@ import re
 import psycopg
 import pytest
 
-from support.bucket_copies import TRIMMING_OPTIONS, lose_uploads
+from support.bucket_copies import TRIMMING_OPTIONS, lose_uploads, repair_tenant
 from support.control_plane import make_s3_client
 from support.page_store import create_items, get_digest, get_timeline, list_objects, update_items
 from support.processes import kill_tree
@@ -97,7 +97,7 @@ def test_flush_uploads_cached_history_layers(new_cluster, is_owner_wiped):
     node_ids = cluster.get_tenant(TENANT)["pageservers"]
     remove_objects(cluster, layer_paths + wal_paths, node_ids[:is_owner_wiped])
 
-    cluster.run("tenant", "flush", TENANT, timeout=60)
+    repair_tenant(cluster, TENANT)
 
     assert all(path.exists() for path in layer_paths)
     remove_objects(cluster, [], node_ids)
@@ -109,7 +109,7 @@ def test_wal_replaces_a_lost_history_layer(new_cluster):
     _, (lsn, expected), layer_paths, _ = create_damaged_history(cluster)
     remove_objects(cluster, layer_paths, cluster.get_tenant(TENANT)["pageservers"])
 
-    cluster.run("tenant", "flush", TENANT, timeout=60)
+    repair_tenant(cluster, TENANT)
 
     assert read_branch(cluster, "old", lsn) == expected
 
@@ -185,7 +185,7 @@ def test_replica_starts_from_history_that_the_repair_has_uploaded(new_cluster):
         start_new_base_run(cluster)
         expected = get_digest(cluster, TENANT)
 
-    cluster.run("tenant", "flush", TENANT, timeout=60)
+    repair_tenant(cluster, TENANT)
 
     replace_replica(cluster)
     assert get_digest(cluster, TENANT, replica=True) == expected
@@ -203,7 +203,7 @@ def test_replica_starts_although_wal_since_the_checkpoint_is_lost(new_cluster, h
         cluster.query("CREATE TABLE staging AS SELECT repeat('x', 500) FROM generate_series(1, 60000)", name=TENANT)
         _, expected = flush_restore_point(cluster)
 
-    cluster.run("tenant", "flush", TENANT, timeout=60)
+    repair_tenant(cluster, TENANT)
 
     replace_replica(cluster)
 

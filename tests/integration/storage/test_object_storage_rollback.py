@@ -2,7 +2,7 @@
 
 import pytest
 
-from support.bucket_copies import TRIMMING_OPTIONS, lose_uploads
+from support.bucket_copies import TRIMMING_OPTIONS, lose_uploads, repair_tenant
 from support.page_store import (
     SMALL_CACHE_SETTINGS,
     SMALL_LAYER_OPTIONS,
@@ -51,7 +51,7 @@ def test_pageservers_restore_the_lost_layers(new_cluster, options):
     with lose_uploads(cluster):
         expected = rewrite_items(cluster)
 
-    cluster.run("tenant", "flush", TENANT, timeout=60)
+    repair_tenant(cluster, TENANT)
 
     assert has_logged_rollback(cluster)
     wipe_compute_and_pageservers(cluster, TENANT)
@@ -96,7 +96,7 @@ def test_flush_repairs_a_copy_without_the_snapshots_of_its_manifests(new_cluster
     expected = get_digest(cluster, TENANT)
     remove_snapshots(cluster, "shard-0-2")
 
-    cluster.run("tenant", "flush", TENANT, timeout=60)
+    repair_tenant(cluster, TENANT)
 
     wipe_compute_and_pageservers(cluster, TENANT)
     assert get_digest(cluster, TENANT) == expected
@@ -123,7 +123,7 @@ def test_pageservers_repair_an_unnoticed_rollback_before_they_discard_a_shard(ne
         cluster.run(*command)
 
     assert has_logged_rollback(cluster)
-    cluster.run("tenant", "flush", TENANT, timeout=60)
+    repair_tenant(cluster, TENANT)
     assert get_digest(cluster, TENANT) == expected
 
 
@@ -173,7 +173,7 @@ def test_idle_tenant_that_the_copy_lacks_is_restored_too(new_cluster):
             wait_for_log_line(cluster, node_id, f"detached idle {timeline}")
         rewrite_items(cluster, 1)
 
-    cluster.run("tenant", "flush", TENANT, timeout=60)
+    repair_tenant(cluster, TENANT)
 
     wait_until(lambda: list_objects(cluster, f"{timeline}/shard-0-1/manifest"), "the idle tenant's manifest")
     wipe_compute_and_pageservers(cluster, TENANT)
@@ -199,7 +199,7 @@ def test_branch_that_the_copy_lacks_keeps_its_uncached_inherited_layers(new_clus
             path.unlink()
     cluster.start_node("pageserver-1")
 
-    cluster.run("tenant", "flush", "trial", timeout=60)
+    repair_tenant(cluster, "trial")
 
     wipe_compute_and_pageservers(cluster, "trial")
     assert get_digest(cluster, "trial") == expected
@@ -215,7 +215,7 @@ def test_new_tenant_does_not_refer_to_a_lost_template(new_cluster):
     cluster.create_tenant("later")
     create_items(cluster, "later", 100)
     expected = get_digest(cluster, "later")
-    cluster.run("tenant", "flush", "later", timeout=60)
+    repair_tenant(cluster, "later")
 
     wipe_compute_and_pageservers(cluster, "later")
     assert get_digest(cluster, "later") == expected
@@ -230,7 +230,7 @@ def test_keepers_wal_replaces_layers_that_were_evicted(new_cluster):
     with lose_uploads(cluster):
         expected = rewrite_items(cluster, 2)
 
-    cluster.run("tenant", "flush", TENANT, timeout=60)
+    repair_tenant(cluster, TENANT)
 
     assert has_logged_rollback(cluster)
     cluster.start_node(follower)
@@ -267,7 +267,7 @@ def test_flush_uploads_the_layers_that_the_copy_lists_but_lacks(new_cluster, upd
     with lose_uploads(cluster, list_layer_paths(cluster)):
         expected = rewrite_items(cluster, update_count) if update_count else get_digest(cluster, TENANT)
 
-    cluster.run("tenant", "flush", TENANT, timeout=60)
+    repair_tenant(cluster, TENANT)
 
     wipe_compute_and_pageservers(cluster, TENANT)
     assert get_digest(cluster, TENANT) == expected
@@ -309,7 +309,7 @@ def test_copy_from_before_two_splits_is_usable(new_cluster, wipes_pageservers):
     if wipes_pageservers:
         cluster.start_node(owner)
 
-    cluster.run("tenant", "flush", TENANT, timeout=60)
+    repair_tenant(cluster, TENANT)
 
     cluster.start_node(follower)
     wipe_compute_and_pageservers(cluster, TENANT)
@@ -363,7 +363,7 @@ def test_shard_without_a_disk_is_restored_from_the_layers_of_another_shard(new_c
     cluster.start_node("blob-1")
     cluster.start_node(owner)
 
-    cluster.run("tenant", "flush", TENANT, timeout=60)
+    repair_tenant(cluster, TENANT)
 
     assert "from the layers of a relative" in cluster.read_log(owner)
     cluster.start_node(follower)

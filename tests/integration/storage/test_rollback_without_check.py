@@ -7,7 +7,7 @@ import tomllib
 
 import pytest
 
-from support.bucket_copies import TRIMMING_OPTIONS, lose_uploads
+from support.bucket_copies import TRIMMING_OPTIONS, lose_uploads, repair_tenant
 from support.holding_relay import HoldingRelay
 from support.node_options import run_node_with_option
 from support.page_store import (
@@ -149,13 +149,13 @@ def test_branch_adopts_inherited_layers_that_its_source_has_restored(new_cluster
         cluster.stop_node(owner_id)
         for node_id in (owner_id, follower_id):
             evict_layers(cluster, node_id, inherited_ids)
-    cluster.run("tenant", "flush", TENANT, timeout=60)
+    repair_tenant(cluster, TENANT)
     # The follower restores an older manifest than the owner's.
     cluster.start_node(follower_id)
     wait_for_log_line(cluster, follower_id, f"restored the manifest of {get_timeline(cluster, 'trial')}")
     cluster.start_node(owner_id)
 
-    cluster.run("tenant", "flush", "trial", timeout=60)
+    repair_tenant(cluster, "trial")
 
     wipe_compute_and_pageservers(cluster, "trial")
     assert get_digest(cluster, "trial") == expected

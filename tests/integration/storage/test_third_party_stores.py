@@ -11,7 +11,7 @@ from botocore.auth import S3SigV4Auth
 from botocore.awsrequest import AWSRequest
 from botocore.credentials import Credentials
 
-from support.bucket_copies import TRIMMING_OPTIONS, lose_uploads
+from support.bucket_copies import TRIMMING_OPTIONS, lose_uploads, repair_tenant
 from support.page_store import (
     SMALL_LAYER_OPTIONS,
     create_items,
@@ -173,7 +173,7 @@ def test_branch_survives_an_older_bucket_that_matches_missing_keys(new_cluster, 
     wait_for_log_line(new_cluster, owner_id, "replaced by an older copy")
 
     new_cluster.start_node(follower_id)
-    new_cluster.run("tenant", "flush", "copy")
+    repair_tenant(new_cluster, "copy")
     expected_digest = get_digest(new_cluster, "copy")
     new_cluster.run("tenant", "delete", "main", "--purge")
     wait_until(lambda: source_manifest_key not in list_objects(new_cluster), "the purge of the source")

@@ -2,7 +2,7 @@
 
 import pytest
 
-from support.bucket_copies import TRIMMING_OPTIONS, lose_uploads
+from support.bucket_copies import TRIMMING_OPTIONS, lose_uploads, repair_tenant
 from support.page_store import (
     SMALL_CACHE_SETTINGS,
     SMALL_LAYER_OPTIONS,
@@ -33,7 +33,7 @@ def start_with_source(cluster, *arguments, node_options=None):
 
 
 def check_stored_digest(cluster, name, expected):
-    cluster.run("tenant", "flush", name, timeout=60)
+    repair_tenant(cluster, name)
     assert get_digest(cluster, name) == expected
     wipe_compute_and_pageservers(cluster, name)
     assert get_digest(cluster, name) == expected
@@ -81,7 +81,7 @@ def test_keepers_wal_restores_a_timeline_without_cached_layers(new_cluster, orig
             cluster.kill_node(owner_id, wipe=True)
     cluster.start_node(owner_id)
 
-    cluster.run("tenant", "flush", "trial", timeout=60)
+    repair_tenant(cluster, "trial")
 
     cluster.start_node(follower_id)
     check_stored_digest(cluster, "trial", expected)
@@ -106,7 +106,7 @@ def test_source_deletes_no_layer_until_its_branch_is_repaired(new_cluster, has_m
 
     assert layer_keys <= set(list_objects(cluster, prefix))
     layer_keys = set(list_objects(cluster, prefix))
-    cluster.run("tenant", "flush", "trial", timeout=60)
+    repair_tenant(cluster, "trial")
     wait_until(lambda: not layer_keys <= set(list_objects(cluster, prefix)), "the postponed deletion")
     check_stored_digest(cluster, "trial", expected)
 
@@ -126,7 +126,7 @@ def test_layers_of_a_missing_manifest_stay(new_cluster, origin):
     # Each start acquires the new manifest in another generation.
     for _ in range(2):
         cluster.start_node("pageserver-1")
-        cluster.run("tenant", "flush", "trial", timeout=60)
+        repair_tenant(cluster, "trial")
         update_items(cluster, "trial")
         cluster.stop_node("pageserver-1")
     cluster.start_node("pageserver-1")
@@ -160,7 +160,7 @@ def test_repair_of_a_missing_manifest_keeps_the_history(new_cluster):
     with lose_uploads(cluster, list_objects(cluster, f"{shard_prefix}manifest").values()):
         pass
 
-    cluster.run("tenant", "flush", SOURCE, timeout=60)
+    repair_tenant(cluster, SOURCE)
 
     cluster.run("tenant", "branch", SOURCE, "past", "--at", lsn)
     assert get_digest(cluster, "past") == expected
@@ -175,7 +175,7 @@ def test_purge_of_a_branch_keeps_the_layers_of_its_sources_missing_manifest(new_
     with lose_uploads(cluster, list_objects(cluster, f"{shard_prefix}manifest").values()):
         former_keys = set(list_objects(cluster, f"{shard_prefix}layer-"))
     cluster.start_node("pageserver-1")
-    cluster.run("tenant", "flush", SOURCE, timeout=60)
+    repair_tenant(cluster, SOURCE)
 
     cluster.run("tenant", "delete", "trial", "--purge")
 
