@@ -5,6 +5,7 @@
 #include "backup/index.h"
 #include "backup/jobs.h"
 #include "backup/verification.h"
+#include "backup/xid_ranges.h"
 #include "catalog/extensions.h"
 #include "catalog/timeline_records.h"
 #include "common/cluster_time.h"
@@ -288,10 +289,12 @@ class Restoration {
                                  : std::clamp(std::chrono::seconds(record.retention_seconds()),
                                               kFormerAdoptionPeriod, kAdoptionPeriod);
     end.set_time_us(get_cluster_time_us() + period.count());
-    // The random part separates two recoveries from one backup.
-    if (may_lack_commits && !adoption->is_continued)
-      end.set_lost_xid_range_count(kLostXidCycleCount * kXidRangesPerCycle +
-                                   generate_random_id() % kXidRangesPerCycle);
+    if (may_lack_commits && !adoption->is_continued) {
+      CO_ASSIGN_OR_RETURN(const uint64_t range, co_await call_bucket([&] {
+                            return backup::claim_xid_range(bucket_, get_tenant_id(record));
+                          }));
+      end.set_lost_xid_range_count(kLostXidCycleCount * kXidRangesPerCycle + range);
+    }
     end.set_family(co_await read_family(adoption));
     if (is_last_timeline(record))
       (*record.mutable_restored_end_lsns())[record.timeline()] = backup::get_min_end_lsn(end);
