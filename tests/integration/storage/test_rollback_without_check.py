@@ -146,9 +146,13 @@ def test_branch_adopts_inherited_layers_that_its_source_has_restored(new_cluster
         cluster.query("CREATE TABLE later ()", name="trial")
         flush_tenant(cluster, "trial")
         wait_for_local_state(cluster, owner_id, "trial", list_layer_ids(cluster, "trial"))
-        cluster.stop_node(owner_id)
+        # Otherwise the branch's compute can attach it to a server of the source, which then repairs it.
+        for node_id in (*source_ids, owner_id):
+            cluster.stop_node(node_id)
         for node_id in (owner_id, follower_id):
             evict_layers(cluster, node_id, inherited_ids)
+    for node_id in source_ids:
+        cluster.start_node(node_id)
     repair_tenant(cluster, TENANT)
     # The follower restores an older manifest than the owner's.
     cluster.start_node(follower_id)
