@@ -14,6 +14,7 @@ constexpr size_t kMaxConcurrentUploadsPerLog = 4;
 /// Per rank: how long a keeper waits for the progress of others after an upload became due.
 constexpr Duration kTakeoverDelay = 2s;
 constexpr Duration kRequestedTakeoverDelay = 200ms;
+constexpr Duration kFullJournalUploadAge = 1s;
 constexpr Duration kRetryDelay = 500ms;
 /// After a failure, uploads have this size until one succeeds, because every retry sends the content again.
 constexpr uint64_t kProbeBytes = 64 * kKiB;
@@ -217,6 +218,9 @@ uint64_t Uploader::get_upload_rate(const Backlog& backlog) const {
 }
 
 Duration Uploader::get_upload_age(const Backlog& backlog) const {
+  // The padding of a few commits can fill a journal, and only an upload releases their segments.
+  if (store_.get_journal().get_available_bytes() == 0)
+    return std::min(options_.upload_age, kFullJournalUploadAge);
   const Log& log = *backlog.log;
   const bool is_trickling = log.small_upload_count > 1 &&
                             log.readable_lsn - backlog.next_lsn < kSmallUploadBytes &&
