@@ -67,7 +67,6 @@ a torn write that counted as damage would make a keeper stale after a power loss
 - An excluded keeper that returns while the third keeper is down, and etcd or object storage too, stays excluded until one of the two failures ends.
 - A certificate helps an empty disk only while its holder is active. If that keeper restarts too, both wait for the dead one.
 - A restored memory snapshot of a machine passes as a crashed process.
-- If a keeper is cut off from both peers but not from the writer, and one of those peers then dies, writes wait until the other two reach each other.
 
 ## Searches
 

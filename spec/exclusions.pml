@@ -308,6 +308,14 @@ proctype run_certifier(byte keeper; byte exclusion) {
   od
 }
 
+inline erase_exclusion() {
+  OWNER_DISK.exclusions = OWNER_DISK.exclusions & ~bit_of(exclusion);
+  OWNER_DISK.open = OWNER_DISK.open & ~bit_of(exclusion);
+  OWNER_DISK.releasing = OWNER_DISK.releasing & ~bit_of(exclusion);
+  OWNER_MEMORY.released_peers = OWNER_MEMORY.released_peers & ~(15 << 4 * exclusion);
+  OWNER_MEMORY.revoking_peers = OWNER_MEMORY.revoking_peers & ~(15 << 4 * exclusion)
+}
+
 proctype release_exclusion(byte exclusion) {
   do
   :: d_step { has(OWNER_DISK.exclusions, exclusion) ->
@@ -325,17 +333,24 @@ proctype release_exclusion(byte exclusion) {
 #elif defined(ETCD_RESTORE)
   :: d_step { exclusion < exclusion_count -> listings[0] = listings[0] ^ bit_of(exclusion) }
 #endif
+  /* Instead of a poll, the owner sees a marker that the excluded keeper has made since. It has only that keeper's incarnation. */
+  :: d_step { is_released_at_witnesses ->
+#if !defined(ATOMIC_QUORUMS) && !defined(WITHOUT_INCARNATION_OF_MARKER)
+       item = excluded_keepers[exclusion];
+       if
+       :: disks[item].incarnations[item] > OWNER_DISK.incarnations[item] ->
+         OWNER_DISK.incarnations[item] = disks[item].incarnations[item]; discard_answer(owners[exclusion], item)
+       :: else
+       fi;
+#endif
+       erase_exclusion() }
   /* The poll of the excluded keeper that follows the record of the release. */
   :: d_step { is_released_at_witnesses || get_peers(OWNER_MEMORY.revoking_peers, exclusion) != 0 ->
 #ifndef WITHOUT_POLL_AT_RELEASE
        receive_message(owners[exclusion], excluded_keepers[exclusion]);
 #endif
        if
-       :: is_released_at_witnesses ->
-         OWNER_DISK.exclusions = OWNER_DISK.exclusions & ~bit_of(exclusion);
-         OWNER_DISK.open = OWNER_DISK.open & ~bit_of(exclusion);
-         OWNER_DISK.releasing = OWNER_DISK.releasing & ~bit_of(exclusion);
-         OWNER_MEMORY.released_peers = OWNER_MEMORY.released_peers & ~(15 << 4 * exclusion)
+       :: is_released_at_witnesses -> erase_exclusion()
        :: else ->
          OWNER_MEMORY.released_peers = OWNER_MEMORY.released_peers | OWNER_MEMORY.revoking_peers & 15 << 4 * exclusion
        fi;

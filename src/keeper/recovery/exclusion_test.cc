@@ -205,6 +205,53 @@ TEST_F(RecoveryTest, BrokenLinkBetweenTwoKeepersExcludesNeither) {
   EXPECT_TRUE(commit_frames(writer, 1, 1000, 100ms));
 }
 
+/// Keeper 2 reaches the writer and the witnesses, but neither peer, and both have excluded it.
+class PartitionedKeeperTest : public RecoveryTest {
+ protected:
+  void SetUp() override {
+    ASSERT_TRUE(commit_frames(writer, 5));
+    for (const size_t index : {0, 1}) {
+      cluster.network.block_link(index, 2, cluster.get_time() + 1h);
+      cluster.network.block_link(2, index, cluster.get_time() + 1h);
+    }
+    cluster.run_for(3s);
+    ASSERT_THAT(get_state(0).excluded_keeper_ids(), ElementsAre("keeper-2"));
+  }
+};
+
+TEST_F(PartitionedKeeperTest, ExclusionEndsOnlyAfterTheThirdKeeperHasDied) {
+  cluster.run_for(10s);
+  EXPECT_THAT(get_state(0).excluded_keeper_ids(), ElementsAre("keeper-2"));
+  hosts[1].kill();
+  EXPECT_TRUE(commit_frames(writer, 1, 1000, 6s));
+  EXPECT_TRUE(hosts[0].witness_record.exclusions().empty());
+}
+
+TEST_F(PartitionedKeeperTest, ReleaseTakesTheIncarnationFromTheMarker) {
+  hosts[2].start();
+  hosts[1].kill();
+  ASSERT_TRUE(cluster.run_until([&] { return get_state(0).excluded_keeper_ids().empty(); }));
+  EXPECT_EQ(get_state(0).incarnations().at("keeper-2"), hosts[2].witness_record.markers(0).incarnation());
+}
+
+TEST_F(PartitionedKeeperTest, ExclusionOfDeadKeeperOutlastsTheThirdKeeper) {
+  hosts[2].kill();
+  hosts[1].kill();
+  cluster.run_for(10s);
+  EXPECT_EQ(hosts[0].witness_record.exclusions_size(), 1);
+}
+
+TEST_F(PartitionedKeeperTest, OneNewMarkerEndsNoExclusion) {
+  hosts[1].kill();
+  ASSERT_TRUE(cluster.run_until([&] { return hosts[0].witness_record.exclusions().empty(); }));
+  hosts[2].kill();
+  cluster.run_for(1s);
+  proto::DiskMarker& marker = *hosts[2].witness_record.mutable_markers(0);
+  marker.set_sequence(marker.sequence() + 1);
+  cluster.run_for(10s);
+  EXPECT_THAT(get_state(0).excluded_keeper_ids(), ElementsAre("keeper-2"));
+}
+
 TEST_F(RecoveryTest, RestartedKeeperIsNotExcludedForPollsThatItsPredecessorLost) {
   cluster.run_for(1s);
   hosts[2].set_isolated(true);
@@ -213,6 +260,18 @@ TEST_F(RecoveryTest, RestartedKeeperIsNotExcludedForPollsThatItsPredecessorLost)
   hosts[2].set_isolated(false);
   hosts[2].start();
   EXPECT_FALSE(cluster.run_until([&] { return !get_state(0).excluded_keeper_ids().empty(); }, 3s));
+}
+
+TEST_F(RecoveryTest, IdleKeeperWritesToEtcdOneSecondBeforeItExcludesAPeer) {
+  writer.stop();
+  for (Duration phase{}; phase < 1s; phase += 100ms) {
+    cluster.run_for(5s + phase);
+    hosts[2].set_isolated(true);
+    const uint64_t sequence = hosts[0].witness_record.markers(0).sequence();
+    ASSERT_TRUE(cluster.run_until([&] { return hosts[0].witness_record.markers(0).sequence() > sequence; }));
+    EXPECT_FALSE(cluster.run_until([&] { return !hosts[0].witness_record.exclusions().empty(); }, 1s));
+    hosts[2].set_isolated(false);
+  }
 }
 
 TEST_F(RecoveryTest, KeeperThatSendsPollsButCannotSyncIsExcluded) {

@@ -194,12 +194,37 @@ void Exclusions::handle_reply(const proto::PollPeerRequest& request, const proto
   if (has_new_record) handlers_.handle_progress();
 }
 
-void Exclusions::advance_release(const std::string& excluded_id) {
-  bool has_quorum_change = false;
+std::vector<uint64_t> Exclusions::list_unlisted_ids(const std::string& peer_id) const {
+  std::vector<uint64_t> ids;
+  for (const Exclusion& exclusion : store_.get_state().exclusions()) {
+    if (exclusion.excluded_id() == peer_id && progress_.at(exclusion.id()).records.has_all_witnesses())
+      ids.push_back(exclusion.id());
+  }
+  return ids;
+}
+
+void Exclusions::handle_running_peer(const std::string& peer_id, const std::vector<uint64_t>& unlisted_ids) {
+  withdraw_proposal(peer_id);
+  start_release(peer_id);
+  if (unlisted_ids.empty()) return;
+  erase_exclusions(
+      [&](const Exclusion& exclusion) { return std::ranges::count(unlisted_ids, exclusion.id()) > 0; });
+  handlers_.handle_quorum_change(peer_id);
+}
+
+void Exclusions::start_release(const std::string& excluded_id) {
   for (Exclusion& exclusion : *store_.get_state().mutable_exclusions()) {
-    if (exclusion.excluded_id() != excluded_id) continue;
-    if (exclusion.phase() != Exclusion::RELEASING && !should_delay_release(excluded_id))
+    if (exclusion.excluded_id() == excluded_id && exclusion.phase() != Exclusion::RELEASING &&
+        !should_delay_release(excluded_id))
       save_phase(exclusion, Exclusion::RELEASING);
+  }
+}
+
+void Exclusions::advance_release(const std::string& excluded_id) {
+  start_release(excluded_id);
+  bool has_quorum_change = false;
+  for (const Exclusion& exclusion : store_.get_state().exclusions()) {
+    if (exclusion.excluded_id() != excluded_id) continue;
     Progress& progress = progress_.at(exclusion.id());
     has_quorum_change |= progress.records_at_request.has_all_witnesses() ||
                          progress.released_peer_ids != progress.records_at_request.peer_ids;

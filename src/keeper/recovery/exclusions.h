@@ -23,7 +23,7 @@ inline constexpr std::array kWitnesses{Witness::kEtcd, Witness::kBucket};
 /// costs the same few syncs and remote writes for any number of them.
 ///
 /// Invariant: an exclusion stays in force for a log until no witness lists it or every other keeper of
-/// the log has revoked its certificate, and the excluded peer has answered a request sent after that.
+/// the log has revoked its certificate, and the excluded peer has shown its incarnation after that.
 class Exclusions {
  public:
   struct Handlers {
@@ -64,6 +64,12 @@ class Exclusions {
   /// The caller has merged the reply's incarnations, and has not yet used its answers.
   void handle_reply(const proto::PollPeerRequest& request, const proto::PollPeerReply& reply);
 
+  /// Returns the exclusions of that peer whose release both witnesses have recorded.
+  [[nodiscard]] std::vector<uint64_t> list_unlisted_ids(const std::string& peer_id) const;
+  /// A silent peer is running, so its exclusions are to be released. It has shown its incarnation, which the
+  /// caller has merged, since list_unlisted_ids returned `unlisted_ids`.
+  void handle_running_peer(const std::string& peer_id, const std::vector<uint64_t>& unlisted_ids);
+
  private:
   /// Who has recorded the release of an exclusion.
   struct ReleaseRecords {
@@ -99,6 +105,7 @@ class Exclusions {
   void add_exclusion(proto::Exclusion exclusion, proto::Exclusion::Phase phase);
   void save_phase(proto::Exclusion& exclusion, proto::Exclusion::Phase phase);
   void erase_exclusions(const std::function<bool(const proto::Exclusion&)>& predicate);
+  void start_release(const std::string& excluded_id);
   void advance_release(const std::string& excluded_id);
   [[nodiscard]] bool has_durable_phase(const proto::Exclusion& exclusion,
                                        proto::Exclusion::Phase phase) const;

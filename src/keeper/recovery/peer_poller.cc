@@ -11,6 +11,10 @@ constexpr Duration kRetryDelay = 100ms;
 constexpr int kMaxLogsPerRequest = 128;
 /// Of requests that only ask a peer to confirm a clean shutdown. All other requests ask too.
 constexpr int kMaxQueryCount = 10;
+constexpr int kEtcdProbeDivisor = 12;
+constexpr Duration kMarkerReadInterval = 200ms;
+/// Exceeds the interval between the markers of an idle keeper.
+constexpr Duration kRunningPeerTimeout = 3s;
 
 /// Returns the greatest possible value if `message` does not state it.
 uint64_t get_sender_incarnation(const auto& message, const std::string& sender_id) {
@@ -137,9 +141,13 @@ bool PeerPoller::is_intact(const Log& log) const {
 void PeerPoller::tick() {
   const TimePoint now = environment_.get_time();
   for (auto& [peer_id, peer] : peers_) {
-    if (peer.is_silent || !peer.unanswered_time ||
-        now < *peer.unanswered_time + options_.peer_silence_timeout)
-      continue;
+    if (peer.is_silent || !peer.unanswered_time) continue;
+    // If an etcd member has failed with the peer, a request to it must time out before the exclusion is due.
+    if (now >= *peer.unanswered_time + options_.peer_silence_timeout / kEtcdProbeDivisor &&
+        !std::exchange(peer.has_probed_etcd, true) && store_.get_journal().has_space(0) &&
+        store_.get_journal().get_available_bytes() > 0)
+      verifier_.publish_later_marker();
+    if (now < *peer.unanswered_time + options_.peer_silence_timeout) continue;
     peer.is_silent = true;
     next_exclusion_time_ = {};
     request_heartbeats();
@@ -148,12 +156,23 @@ void PeerPoller::tick() {
     next_exclusion_time_ = now + options_.get_peer_heartbeat_interval();
     exclude_silent_peers();
   }
-  for (auto& [peer_id, peer] : peers_) send_request(peer);
+  for (auto& [peer_id, peer] : peers_) {
+    send_request(peer);
+    read_peer_marker(peer);
+  }
 }
 
 void PeerPoller::exclude_silent_peers() {
   const TimePoint now = environment_.get_time();
-  for (const auto& [peer_id, peer] : peers_) {
+  const bool has_several_silent_peers = list_silent_peers().size() > 1;
+  for (auto& [peer_id, peer] : peers_) {
+    peer.marker_reads.is_needed =
+        peer.is_silent && has_several_silent_peers &&
+        std::ranges::any_of(store_.get_logs(), [&, &silent_id = peer_id](const auto& entry) {
+          return needs_silent_peer(*entry.second, silent_id);
+        });
+    // An exclusion for the sake of another log would stop that one again.
+    if (peer.marker_reads.is_needed && now < peer.running_expiry_time) continue;
     if (!peer.is_silent || now < peer.earliest_exclusion_time || !exclusions_.can_exclude_peer(peer_id))
       continue;
     if (std::ranges::any_of(store_.get_logs(), [&, &silent_id = peer_id](const auto& entry) {
@@ -172,6 +191,49 @@ bool PeerPoller::is_silent_for_other_voters(const Log& log, const std::string& s
            return voter_id == options_.keeper_id || (peer != peers_.end() && !peer->second.is_silent &&
                                                      peer->second.silent_peer_ids.contains(silent_id));
          });
+}
+
+bool PeerPoller::needs_silent_peer(const Log& log, const std::string& silent_id) const {
+  const proto::Configuration& configuration = log.acceptor.get_configuration();
+  return log.is_active() && consensus::is_voter(configuration, silent_id) &&
+         !consensus::has_quorum(configuration, [&](const std::string& voter_id) {
+           const auto peer = peers_.find(voter_id);
+           return peer == peers_.end() || !peer->second.is_silent;
+         });
+}
+
+void PeerPoller::read_peer_marker(Peer& peer) {
+  MarkerReads& reads = peer.marker_reads;
+  if (environment_.get_time() < reads.next_read_time) return;
+  if (!reads.is_needed) return reads.last_marker.reset();
+  std::vector<uint64_t> unlisted_ids = exclusions_.list_unlisted_ids(peer.node.id());
+  if (!reads.last_marker || unlisted_ids != reads.unlisted_ids)
+    reads = {.is_needed = true, .unlisted_ids = std::move(unlisted_ids)};
+  reads.next_read_time = TimePoint::max();
+  environment_.run_in_background(
+      WorkKind::kControlPlane,
+      [control_plane = &environment_.get_control_plane(), peer_id = peer.node.id()] {
+        return control_plane->read_witness_record(peer_id);
+      },
+      [this, &peer](const StatusOr<proto::WitnessRecord>& record) {
+        peer.marker_reads.next_read_time = environment_.get_time() + kMarkerReadInterval;
+        if (record.ok() && !record->markers().empty()) handle_peer_marker(peer, *record->markers().rbegin());
+      });
+}
+
+void PeerPoller::handle_peer_marker(Peer& peer, const proto::DiskMarker& marker) {
+  MarkerReads& reads = peer.marker_reads;
+  const std::optional<proto::DiskMarker> previous_marker = std::exchange(reads.last_marker, marker);
+  if (!previous_marker || !consensus::is_marker_behind(*previous_marker, marker)) return;
+  peer.running_expiry_time = environment_.get_time() + kRunningPeerTimeout;
+  google::protobuf::Map<std::string, uint64_t> incarnations;
+  incarnations[peer.node.id()] = marker.incarnation();
+  store_.merge_incarnations(incarnations);
+  // The first new marker can be a delayed write of a former process. The write of the second is conditional
+  // on the first, so it was sent after the first read.
+  const bool is_marker_recent = ++reads.new_marker_count >= 2;
+  exclusions_.handle_running_peer(peer.node.id(),
+                                  is_marker_recent ? reads.unlisted_ids : std::vector<uint64_t>());
 }
 
 google::protobuf::RepeatedPtrField<std::string> PeerPoller::list_silent_peers() const {
@@ -270,7 +332,8 @@ void PeerPoller::handle_reply(Peer& peer, const proto::PollPeerRequest& request,
   if (reply.ok()) {
     peer.sent_marker = request.marker();
     peer.unanswered_time.reset();
-    peer.is_silent = false;
+    peer.running_expiry_time = {};
+    peer.is_silent = peer.has_probed_etcd = false;
     record_silent_peers(peer, reply->silent_peer_ids());
     if (!peer.is_marker_checked) {
       // The next request replaces the peer's evidence, so it waits until the verdict is durable.

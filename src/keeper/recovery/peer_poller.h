@@ -35,6 +35,18 @@ class PeerPoller {
   [[nodiscard]] bool is_intact(const Log& log) const;
 
  private:
+  /// Reads of a silent peer's marker in etcd, which show that it is running, and in which incarnation.
+  struct MarkerReads {
+    /// A log has no quorum among the peers that answer.
+    bool is_needed = false;
+    /// TimePoint::max() while a read is running.
+    TimePoint next_read_time;
+    std::optional<proto::DiskMarker> last_marker;
+    /// The result of Exclusions::list_unlisted_ids before the first read, and the new markers since that
+    /// read.
+    std::vector<uint64_t> unlisted_ids;
+    int new_marker_count = 0;
+  };
   struct Peer {
     proto::NodeAddress node;
     absl::btree_set<TimelineId> queued_timelines;
@@ -48,7 +60,11 @@ class PeerPoller {
     TimePoint next_heartbeat_time;
     /// When the first request after the last reply was sent.
     std::optional<TimePoint> unanswered_time;
+    bool has_probed_etcd = false;
     bool is_silent = false;
+    MarkerReads marker_reads;
+    /// Until then, its markers show that the silent peer is running.
+    TimePoint running_expiry_time;
     /// The peer's latest known incarnation when the last request was sent.
     uint64_t polled_incarnation = 0;
     /// A restarted peer is not excluded while the request to its former process awaits its timeout.
@@ -77,6 +93,10 @@ class PeerPoller {
   /// Excludes each silent peer that the other voters of some log do not hear either.
   void exclude_silent_peers();
   [[nodiscard]] bool is_silent_for_other_voters(const Log& log, const std::string& silent_id) const;
+  /// Whether that peer is a voter of `log`, which has no quorum without silent peers.
+  [[nodiscard]] bool needs_silent_peer(const Log& log, const std::string& silent_id) const;
+  void read_peer_marker(Peer& peer);
+  void handle_peer_marker(Peer& peer, const proto::DiskMarker& marker);
   [[nodiscard]] google::protobuf::RepeatedPtrField<std::string> list_silent_peers() const;
   void handle_reply(Peer& peer, const proto::PollPeerRequest& request,
                     const StatusOr<proto::PollPeerReply>& reply);

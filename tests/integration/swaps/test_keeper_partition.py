@@ -53,3 +53,25 @@ def test_swap_skips_wal_that_the_unreachable_peer_has_trimmed():
 
         cluster.wait_for_primary("depot", above_term=tenant["term"], timeout=10)
         assert cluster.query("SELECT count(*) FROM item", name="depot") == [(100000,)]
+
+
+@needs_namespaces
+def test_keeper_that_is_cut_off_from_its_peers_forms_a_quorum_after_one_dies():
+    def try_insert_item():
+        with contextlib.suppress(psycopg.OperationalError), psycopg.connect(url, autocommit=True) as connection:
+            return connection.execute("INSERT INTO item VALUES (1) ON CONFLICT DO NOTHING")
+
+    with run_in_namespaces() as cluster:
+        cluster.create_tenant("depot")
+        cluster.query("CREATE TABLE item (id int PRIMARY KEY)", name="depot")
+        url = cluster.get_url("depot")
+        exclusion_count = cluster.read_log("keeper-1").count("keeper-2 is silent")
+        add_partition(cluster, "peers", ["keeper-1", "keeper-3"], ["keeper-2"])
+        wait_until(
+            lambda: cluster.read_log("keeper-1").count("keeper-2 is silent") > exclusion_count,
+            "the exclusion of keeper-2",
+        )
+        cluster.kill_node("keeper-3")
+
+        wait_until(try_insert_item, "a commit on keeper-1 and keeper-2", timeout=30)
+        assert cluster.query("SELECT id FROM item", name="depot") == [(1,)]
