@@ -12,7 +12,8 @@ moved, so the padding behind it stayed.
 
 **Cost.** Up to 64 bytes are copied for each one that is reclaimed, only on a disk that is already full. On a disk below about 256 MB,
 appends pause while a segment is moved. The WAL of term starts and reads itself, a small fraction of their padding, still ends the reserve in
-a long enough outage, and a planned swap does not check for that.
+a long enough outage: a term start has about 2.5 kB, and no finite disk holds unlimited ones. A forced swap or an agent's stop that copies unlogged tables ends it at once
+(`test_reads_continue_after_forced_swaps_have_used_up_the_reserve_of_full_keepers` in `tests/known_issues`). Refusing that copy would lose the rows that do fit. [Other swaps check first](full-keepers-make-swap-empty-unlogged-tables.md).
 
 **Tests.** `test_padding_of_small_commits_is_reclaimed_during_an_outage` in `tests/integration/log/test_full_keepers.py` failed without the
 fix. `SpaceTest.CompactionReclaimsPaddingOfTermStartsAndThenStops` starts 300 terms.

@@ -450,6 +450,7 @@ Status Keeper::check_health() const {
 Keeper::Statistics Keeper::get_statistics() {
   Statistics statistics{.incomplete_log_count = synchronizer_.count_incomplete_logs(),
                         .journal_bytes = store_.get_journal().get_segments().get_size_bytes(),
+                        .available_bytes = store_.get_journal().get_available_bytes(),
                         .cache_bytes = store_.get_cache().get_size_bytes(),
                         .appended_bytes = appended_bytes_,
                         .dropped_append_count = dropped_append_count_,
@@ -461,6 +462,7 @@ Keeper::Statistics Keeper::get_statistics() {
     if (log->is_removed()) continue;
     ++statistics.log_count;
     if (log->flush_lsn <= log->uploaded_lsn) continue;
+    statistics.has_upload_error |= !get_upload_error(timeline).ok();
     statistics.unuploaded_bytes += log->flush_lsn - log->uploaded_lsn;
     statistics.max_quota_usage = std::max(statistics.max_quota_usage, space_manager_.get_quota_usage(*log));
   }

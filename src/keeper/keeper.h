@@ -25,6 +25,8 @@ class Keeper {
     uint64_t unuploaded_bytes = 0;
     float max_quota_usage = 0;
     uint64_t journal_bytes = 0;
+    uint64_t available_bytes = 0;
+    bool has_upload_error = false;
     uint64_t cache_bytes = 0;
     uint64_t appended_bytes = 0;
     uint64_t dropped_append_count = 0;

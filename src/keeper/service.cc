@@ -9,6 +9,7 @@
 #include "node/catalog_proof.h"
 #include "node/disk_monitor.h"
 #include "node/tenant_exchange.h"
+#include "protocol/journal_space.pb.h"
 #include "runtime/metrics.h"
 
 namespace baton::keeper {
@@ -17,6 +18,8 @@ namespace {
 using rpc::Access;
 using rpc::Responder;
 
+/// As in proto::LogPressure.
+constexpr float kThrottleQuotaUsage = 0.8F;
 constexpr Duration kMetricsInterval = 1s;
 constexpr Duration kCatalogPollInterval = 500ms;
 constexpr Duration kBucketCheckInterval = 5s;
@@ -181,6 +184,15 @@ class KeeperService : public node::Service {
     node_->router->add_handler<proto::ListLogHealthRequest>(
         [this](const Responder& responder, proto::ListLogHealthRequest&& request, std::string_view) {
           responder.reply(list_log_health(*keeper_, TimelineId(request.timeline()), bucket_error_));
+        });
+    node_->router->add_handler<proto::GetJournalSpaceRequest>(
+        [this](const Responder& responder, proto::GetJournalSpaceRequest&&, std::string_view) {
+          const Keeper::Statistics statistics = keeper_->get_statistics();
+          proto::JournalSpace space;
+          space.set_available_bytes(statistics.available_bytes);
+          space.set_are_uploads_stalled(statistics.has_upload_error ||
+                                        statistics.max_quota_usage >= kThrottleQuotaUsage);
+          responder.reply(space);
         });
     node_->router->add_handler<proto::ListWarmLogsRequest>(
         [this](const Responder& responder, proto::ListWarmLogsRequest&& request, std::string_view) {

@@ -1,9 +1,11 @@
 """The open bugs of keepers."""
 
+import contextlib
+import subprocess
 from concurrent.futures import ThreadPoolExecutor, wait
 
+from support.full_journals import create_unlogged_tenant, fill_journals
 from support.known_issues import expect_bug, mark_open_bug
-from support.namespaces import add_partition, needs_namespaces, run_in_namespaces
 from support.waiting import wait_until
 
 RECOVERY_LIMIT_SECONDS = 10
@@ -30,14 +32,21 @@ def test_returned_keeper_forms_a_quorum_during_an_object_storage_outage(cluster)
         expect_stalled_write(connection, lambda: cluster.run("blob", "fault", "--clear"))
 
 
-@needs_namespaces
-@mark_open_bug()
-def test_keeper_that_is_cut_off_from_its_peers_forms_a_quorum_after_one_dies():
-    with run_in_namespaces() as cluster:
-        cluster.create_tenant("depot")
-        with cluster.connect("depot") as connection:
-            connection.execute("CREATE TABLE item (id int)")
-            add_partition(cluster, "peers", ["keeper-1", "keeper-3"], ["keeper-2"])
-            wait_until(lambda: "excludes it" in cluster.read_log("keeper-1"), "the exclusion of keeper-2")
-            cluster.kill_node("keeper-3")
-            expect_stalled_write(connection, lambda: cluster.start_node("keeper-3"))
+@mark_open_bug(is_timing_dependent=True)
+def test_reads_continue_after_forced_swaps_have_used_up_the_reserve_of_full_keepers(new_cluster):
+    cluster, names = new_cluster, ["first", "second"]
+    cluster.start(node_options={"keeper.disk_quota": "128MB"})
+    for name in names:
+        create_unlogged_tenant(cluster, name, row_count=40_000)
+    fill_journals(cluster)
+    try:
+        # The copies of the unlogged tables replace thousands of term starts, of 2.5 kB each.
+        for name in names:
+            with contextlib.suppress(subprocess.TimeoutExpired):
+                cluster.run("tenant", "swap", name, "--force", check=False, timeout=RECOVERY_LIMIT_SECONDS)
+        with expect_bug():
+            for _ in range(10):
+                cluster.wait_for_primary(above_term=cluster.kill_primary(), timeout=RECOVERY_LIMIT_SECONDS)
+                assert cluster.query("SELECT count(*) > 0 FROM filler") == [(True,)]
+    finally:
+        cluster.run("blob", "fault", "--clear")

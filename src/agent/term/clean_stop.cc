@@ -1,6 +1,7 @@
 #include "agent/term/clean_stop.h"
 
 #include "agent/health/disk_growth.h"
+#include "agent/term/keeper_space.h"
 #include "log_client/log_reader.h"
 
 namespace baton::agent {
@@ -138,6 +139,11 @@ Task<StatusOr<Lsn>> CleanStop::stop_compute(Mode mode, Conditions conditions) {
   if (measurement.unlogged_bytes() > kMaxOptionalUnloggedBytes && (!mode || mode->is_optional)) {
     co_return make_error(StatusCode::kResourceExhausted, "the unlogged relations in use exceed {} MiB",
                          kMaxOptionalUnloggedBytes / kMiB);
+  }
+  // A final or urgent stop ends the primary even if the copy fails.
+  if (!is_final && (!mode || mode->timeout > consensus::kUrgentDrain.timeout)) {
+    CO_RETURN_IF_ERROR(co_await check_keeper_space(&context_, TimelineId(compute_->get_info().timeline()),
+                                                   measurement.unlogged_bytes()));
   }
   if (mode && measurement.has_unlogged_relations())
     spawn(context_.node.executor, watch_keepers(shared_from_this(), attempt_));

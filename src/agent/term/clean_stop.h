@@ -31,8 +31,8 @@ class CleanStop : public std::enable_shared_from_this<CleanStop> {
 
   /// Begins a stop or renews it, and waits briefly. Returns the final flush position, or nullopt while the
   /// stop is in progress. FailedPrecondition means that `mode` does not permit a stop now, DataLoss that
-  /// a busy process keeps the compute from saving its unlogged relations, and ResourceExhausted that they are
-  /// too large.
+  /// a busy process or full keepers keep the compute from saving its unlogged relations, and
+  /// ResourceExhausted that they are too large.
   Task<StatusOr<std::optional<Lsn>>> request_stop(Mode mode, Conditions conditions = {});
 
   /// Returns what the unlogged relations needed at the current stop's last check of the successor's disk.

@@ -2,9 +2,8 @@
 
 import contextlib
 
-import psycopg
-
 from support.disks import fill_disk, mount_small_disks
+from support.full_journals import create_unlogged_tenant, fill_journals, try_statement
 from support.items import create_item_tenant, insert_item, list_items
 from support.restored_machines import start_nodes
 from support.rpc import call_node
@@ -46,20 +45,11 @@ def test_log_that_is_created_on_full_file_systems_stays_warm_in_a_restart(cluste
         assert list_items(url) == [1]
 
 
-def try_statement(connection, statement):
-    with contextlib.suppress(psycopg.errors.DiskFull):
-        return connection.execute(statement)
-
-
 def test_padding_of_small_commits_is_reclaimed_during_an_outage(new_cluster):
     cluster = new_cluster
     cluster.start(node_options={"keeper.disk_quota": "128MB"})
     create_item_tenant(cluster, "depot")
-    cluster.query("CREATE TABLE filler (payload text); ALTER TABLE filler ALTER payload SET STORAGE PLAIN")
-    cluster.run("blob", "fault", "--outage")
-    with cluster.connect() as connection:
-        while try_statement(connection, "INSERT INTO filler SELECT repeat('x', 1000) FROM generate_series(1, 1000)"):
-            pass
+    fill_journals(cluster)
 
     def insert_or_swap(connection):
         if try_statement(connection, "INSERT INTO item VALUES (1)"):
@@ -73,6 +63,20 @@ def test_padding_of_small_commits_is_reclaimed_during_an_outage(new_cluster):
             wait_until(lambda: insert_or_swap(connection), "space for a commit")
     cluster.swap("depot")
     assert cluster.query("SELECT count(*) FROM item", name="depot") == [(commit_count,)]
+
+
+def test_planned_swap_is_refused_while_keepers_have_no_space_for_the_unlogged_tables(new_cluster):
+    cluster = new_cluster
+    cluster.start(node_options={"keeper.disk_quota": "128MB"})
+    create_unlogged_tenant(cluster, "depot", row_count=60_000)
+    fill_journals(cluster)
+
+    assert "have no space while uploads" in cluster.run("tenant", "swap", "depot", check=False).stderr
+    assert cluster.query("SELECT count(*) FROM item", name="depot") == [(60_000,)]
+    cluster.run("blob", "fault", "--clear")
+    cluster.run("tenant", "flush", "main")
+    wait_until(lambda: cluster.run("tenant", "swap", "depot", check=False).returncode == 0, "an accepted swap")
+    assert cluster.query("SELECT count(*) FROM item", name="depot") == [(60_000,)]
 
 
 def test_replacement_leaves_a_learner_whose_journal_is_full(new_cluster):

@@ -1,0 +1,17 @@
+# A planned swap beside full keepers emptied unlogged tables
+
+**Found by** a model, while it reproduced [the end of the journal's reserve](spent-journal-reserve-stops-reads.md).
+
+**Symptom.** During an object storage outage that had filled the keepers, `tenant swap` without `--force` emptied an unlogged table of 60 MB. It also used up the reserve that other tenants' reads need.
+
+**Cause.** A clean stop copies unlogged relations into the WAL, exempt from the quota. The keepers dropped the rest of the copy, and the successor replaced the stalled primary.
+
+**Fix.** Before it drains a session, the agent asks the keepers for their space. It refuses the stop if uploads fail or a backlog throttles writers, and no quorum has room for the relations in use, without its reserve.
+While uploads work, they free space during the copy. A forced swap and an agent's stop still try.
+
+**Cost.** One request to each keeper before such a stop, which takes 1 s beside a frozen one. The check counts unchanged pages too, and drains and suspensions wait for the end of the outage.
+Keepers of 0.2.0 report no space.
+
+**Limits.** The check reserves nothing, so concurrent writes or stops can take the space, and it misses an outage that begins during the copy.
+
+**Test.** `test_planned_swap_is_refused_while_keepers_have_no_space_for_the_unlogged_tables` in `tests/integration/log/test_full_keepers.py` failed without the fix.

@@ -1,0 +1,49 @@
+#include "agent/term/keeper_space.h"
+
+#include "consensus/quorum.h"
+#include "node/catalog_peers.h"
+#include "protocol/journal_space.pb.h"
+
+namespace baton::agent {
+namespace {
+
+constexpr Duration kRequestTimeout = 1s;
+
+}  // namespace
+
+Task<Status> check_keeper_space(Context* context, TimelineId timeline, uint64_t unlogged_bytes) {
+  const consensus::QuorumView* view = context->watcher.find_view(timeline);
+  if (unlogged_bytes == 0 || view == nullptr) co_return OkStatus();
+  const proto::Configuration configuration = view->get_configuration();
+  const auto keepers = consensus::list_keepers(configuration);
+  std::vector<Task<StatusOr<proto::JournalSpace>>> calls;
+  calls.reserve(keepers.size());
+  for (const proto::NodeAddress& keeper : keepers) {
+    calls.push_back(context->node.client->call<proto::JournalSpace>(
+        node::find_current_address(context->node, keeper), proto::GetJournalSpaceRequest(), kRequestTimeout));
+  }
+  const auto replies = co_await await_all(std::move(calls));
+
+  bool are_uploads_stalled = false;
+  std::set<std::string> sufficient_ids;
+  std::vector<std::string> full_ids;
+  for (size_t index = 0; index < replies.size(); ++index) {
+    if (!replies[index].ok()) continue;
+    are_uploads_stalled |= replies[index]->are_uploads_stalled();
+    if (replies[index]->available_bytes() >= unlogged_bytes) {
+      sufficient_ids.insert(keepers[index].id());
+    } else {
+      full_ids.push_back(keepers[index].id());
+    }
+  }
+  if (!are_uploads_stalled || full_ids.empty() ||
+      consensus::has_quorum(configuration,
+                            [&](const std::string& id) { return sufficient_ids.contains(id); }))
+    co_return OkStatus();
+  co_return make_error(StatusCode::kDataLoss,
+                       "the unlogged tables need {} MiB of WAL, for which {} have no space while uploads to "
+                       "object storage are stalled",
+                       (unlogged_bytes + kMiB - 1) / kMiB, fmt::join(full_ids, ", "));
+}
+
+}  // namespace baton::agent

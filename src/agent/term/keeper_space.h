@@ -1,0 +1,11 @@
+#pragma once
+
+#include "agent/context.h"
+
+namespace baton::agent {
+
+/// Returns DataLoss if uploads are stalled, and no quorum of the keepers of `timeline` has space for a copy
+/// of `unlogged_bytes`. While uploads work, they free the space during the copy.
+Task<Status> check_keeper_space(Context* context, TimelineId timeline, uint64_t unlogged_bytes);
+
+}  // namespace baton::agent
