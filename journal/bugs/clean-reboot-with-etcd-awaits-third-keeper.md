@@ -17,5 +17,11 @@ states, and both scripts passed. It was undone, because a loss is worse than a w
 
 A witness separates a reboot from a restore only if it cannot be restored with the keeper, and nothing tells a keeper that of its bucket.
 
+**Why no rule can serve both cases.** All machines stop cleanly, and one machine holds keeper B and every store. In the first history, A and B start without C. In the second, B's machine
+is copied, B and C start without A and commit, C dies, the copy is restored, and A and B start. A and B then have the same state in both. A rule that serves in the first history also lets B and C
+commit in the second, and then loses a commit that C's intact disk has. If A ran throughout, the same holds with A cut off from the others in between.
+
+**Rejected, by argument only.** Excluding a keeper as part of its clean stop. Every backup of the stopped machine would then hold an open exclusion, which its restore reopens if the bucket is on that machine.
+
 **Tests.** `keeper-death-during-reboot-of-etcd-machine-stops-tenant` and `clean-reboot-of-all-machines-awaits-third-keeper` in `tests/known_issues`.
 `test_clean_shutdown_in_an_older_copy_of_etcd_proves_no_disk` in `tests/integration/log/test_keeper_restored_etcd.py` also restores the bucket.

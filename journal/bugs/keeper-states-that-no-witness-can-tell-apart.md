@@ -1,6 +1,6 @@
 # Keeper states that no witness can tell apart
 
-**Found by** an independent tester (a model) of the log. All four cases stay open, with scripts in `tests/known_issues`. A model checked
+**Found by** an independent tester (a model) of the log. All cases stay open, with tests in `tests/known_issues`. A model checked
 the arguments against the code; only those marked "Spin" have a counterexample from a search.
 
 ## Two losses
@@ -16,6 +16,12 @@ Both take two restores and lose a majority of the commit's disks or witnesses. A
 loss of two machines, and only a write to a third store before each acknowledgement could separate them. A refusal in the second would need
 C to have followed etcd or the bucket without interruption, which the loss of a machine with a keeper and an etcd member can prevent.
 
+## A snapshot with memory
+
+B's machine is copied with its shared memory while C and etcd are down. A and B commit, A dies, and B returns to the copy. Every disk and process that is left has the same state as
+after a crash of B's process before that commit, or, if the process is resumed too, after a pause. Only A saw anything later. A refusal would need both peers after every restart and
+pause of a keeper, so that one dead keeper would stop the tenant. `test_keeper_that_is_restored_with_its_shared_memory_loses_no_commit` shows the loss.
+
 ## Two waits
 
 **A restarted keeper beside an empty and a dead one.** C's process restarts, B is empty and A is dead. C has the same disk and the same
@@ -29,4 +35,6 @@ that only the bucket lists, and a later recovery loses a commit (Spin, two exclu
 no rule exists. `confirm-disk` ends the wait.
 
 An excluded keeper that returns while the bucket and the third keeper are down waits for the same reason: a release in etcd alone is undone
-by a restore of etcd (Spin).
+by a restore of etcd (Spin: `WITHOUT_BUCKET`). If B released in etcd alone and committed with A, then a restore of etcd, the death of A and the loss of B's disk would leave C with
+a certificate that both lists confirm. That is also the state in which A has stayed dead and B must recover from C. B can reach no other store in which to record the release, so one of the
+two histories has to wait, and the one that loses nothing by waiting does. Test: `test_returned_keeper_forms_a_quorum_during_an_object_storage_outage`.

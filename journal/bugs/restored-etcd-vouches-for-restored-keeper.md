@@ -13,6 +13,9 @@ life of the stopped incarnation until after the new one has asked. Until then th
 power loss. The pending confirmation is not stored, so a second shutdown cannot launder the first. `witnesses.pml` has the rule, and
 `ETCD_RESTORE` gives a counterexample without it.
 
+In the model, a peer's marker that the disk lacks also withdraws the pending proof if etcd has lost the keeper's record. `DiskVerifier::check_peer_marker` does that by raising
+`previous_continuity_incarnation`, which `confirm_shutdown` later copies. Without those two lines, the three searches of the tests and the one with `ETCD_LOSS` (46.9 million states) find no loss either.
+
 **Rejected.**
 - The session of the catalog's watch. A frozen peer, or one whose etcd has lost power, notices its end only after a timeout. The peer
   instead watches its own marker, and waits until the same connection delivers one that it has made after the question.
