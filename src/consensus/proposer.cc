@@ -54,6 +54,7 @@ void Proposer::handle_attach_reply(size_t index, const proto::LogState& state, T
     return;
   }
   stream.is_attached = true;
+  keepers_[index].has_higher_term = stream.has_higher_term;
   stream.flush_lsn = stream.sent_lsn = Lsn(state.flush_lsn());
   stream.receive_time = stream.progress_time = now;
   stream.send_time = TimePoint::min();
@@ -158,7 +159,7 @@ std::optional<Proposer::Append> Proposer::take_append(size_t index, TimePoint no
 TimePoint Proposer::get_next_deadline(size_t index) const {
   const Keeper& keeper = keepers_[index];
   const Stream& stream = keeper.stream;
-  if (!stream.is_connected || !keeper.is_in_configuration || keeper.has_higher_term || is_fenced_) {
+  if (!stream.is_connected || !keeper.is_in_configuration || stream.has_higher_term || is_fenced_) {
     return TimePoint::max();
   }
   if (!stream.is_attached) return stream.attach_time;
@@ -282,7 +283,7 @@ void Proposer::update_isolation(TimePoint now) {
 
 void Proposer::record_state(size_t index, const proto::LogState& state) {
   if (state.term() > get_term().value) {
-    keepers_[index].has_higher_term = true;
+    keepers_[index].has_higher_term = keepers_[index].stream.has_higher_term = true;
     keepers_[index].stream.is_attached = false;
   }
   // Only the winner of an election attaches, so a quorum has promised that writer's term.

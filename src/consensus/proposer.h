@@ -126,6 +126,8 @@ class Proposer {
   struct Stream {
     bool is_connected = false;
     bool is_attached = false;
+    /// A new connection is tried again, because a keeper can lose a minority's vote with its disk.
+    bool has_higher_term = false;
     bool has_state_notification = false;
     /// The cached result of QuorumView::find_eligible_state.
     bool is_eligible = false;

@@ -64,6 +64,20 @@ class ProposerTest : public ::testing::Test {
                      {.frame_size_bytes = 100, .window_size_bytes = 300, .catch_up_window_size_bytes = 100}};
 };
 
+TEST_F(ProposerTest, AttachesAgainToKeeperThatHasLostAHigherTermWithItsDisk) {
+  attach_all_keepers();
+  proto::LogState state = make_attached_state(2);
+  state.set_term(kTerm + 1);
+  proposer_.handle_state_notification(2, state);
+  EXPECT_EQ(proposer_.take_attach_request(2, now_ + 1h), nullptr);
+
+  attach_keeper(2);
+  proposer_.extend_log(Lsn(1090));
+  acknowledge(0, 1090);
+  acknowledge(2, 1090);
+  EXPECT_EQ(proposer_.get_commit_lsn(), Lsn(1090));
+}
+
 TEST_F(ProposerTest, CommitsWhatAMajorityHasFlushed) {
   attach_all_keepers();
   proposer_.extend_log(Lsn(1090));
