@@ -226,7 +226,7 @@ StatusOr<TenantRecord> decrypt_record(const proto::BackupEntry& entry, const std
   return make_error(
       StatusCode::kPermissionDenied,
       "cannot decrypt the passwords of tenant {:?}: set passphrase to that of the backup, which "
-      "defaults to the secret_key that wrote it, or pass --new-passwords",
+      "defaults to the secret_key that wrote it, select other tenants with --tenant, or pass --new-passwords",
       record.name());
 }
 

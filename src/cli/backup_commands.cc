@@ -205,6 +205,10 @@ Status restore_backup(ClusterClient& cluster, const Options& options) {
   ASSIGN_OR_RETURN(const auto report, cluster.call_role<BackupReport>("controller", request, kCopyTimeout));
   size_t incomplete_count = 0;
   for (const BackupReport::Entry& entry : report.entries()) {
+    if (entry.has_lost_passwords())
+      fmt::print(stderr,
+                 "baton: the deleted tenant {} has new passwords: its own have an earlier passphrase\n",
+                 entry.name());
     if (entry.wal_error().empty()) continue;
     fmt::print(stderr, "baton: tenant {}, timeline {}: in the backup, {}\n", entry.name(),
                TimelineId(entry.timeline()), entry.wal_error());

@@ -46,6 +46,7 @@ struct Adoption {
   bool is_undeleted = false;
   /// An earlier call has restored a later timeline of the tenant, so the stored end must not change.
   bool is_continued = false;
+  bool has_lost_passwords = false;
   Status status;
   /// The backup lacks some WAL, which does not stop the restoration.
   Status wal_error;
@@ -155,6 +156,7 @@ class Restoration {
       auto& entry = *report_.add_entries() =
           backup::describe_copy(adoption.record, adoption.entry.copy(), adoption.status);
       if (adoption.is_undeleted) entry.set_state("active");
+      entry.set_has_lost_passwords(adoption.has_lost_passwords && is_last_timeline(adoption.record));
       entry.set_wal_error(std::string(adoption.wal_error.message()));
     }
     CO_RETURN_IF_ERROR(co_await start_retentions());
@@ -219,6 +221,9 @@ class Restoration {
                         const std::set<uint64_t>& undeleted_timelines) {
     const std::set<uint64_t> active_timelines =
         list_timelines_if(own_records_, [](const TenantRecord& record) { return !record.has_history_end(); });
+    const std::string& passphrase = request_.bucket().passphrase();
+    const bool is_passphrase_known = std::ranges::any_of(
+        index_.entries(), [&](const auto& entry) { return backup::decrypt_record(entry, passphrase).ok(); });
     adoptions_.clear();
     report_.Clear();
     for (const proto::BackupEntry& entry : index_.entries()) {
@@ -231,12 +236,16 @@ class Restoration {
         (*report_.add_entries() = backup::describe_copy(entry.record(), {}, status)).set_state("present");
         if (!own_records_.contains(timeline) || !is_being_adopted(own_records_.at(timeline))) continue;
       }
-      const StatusOr<TenantRecord> record = backup::decrypt_record(entry, request_.bucket().passphrase());
-      if (!request_.replaces_passwords()) RETURN_IF_ERROR(record.status());
+      const StatusOr<TenantRecord> record = backup::decrypt_record(entry, passphrase);
       Adoption& adoption =
           adoptions_.emplace_back(entry, record.value_or(entry.record()),
                                   !is_present && undeleted_timelines.contains(timeline), is_present);
-      if (request_.replaces_passwords()) generate_passwords(adoption.record);
+      if (!record.ok() && !request_.replaces_passwords()) {
+        // The first site cannot encrypt the passwords of a tenant again once it has purged it.
+        if (!is_passphrase_known || adoption.is_undeleted) return record.status();
+        adoption.has_lost_passwords = true;
+      }
+      if (!record.ok() || request_.replaces_passwords()) generate_passwords(adoption.record);
       RETURN_IF_ERROR(check_adoption(cluster_, request_, adoption));
     }
     return OkStatus();
@@ -341,9 +350,6 @@ class Restoration {
     request.set_name(adoption->record.name());
     request.set_is_undeletion(true);
     request.set_deleted_tenant_id(get_tenant_id(adoption->record).value);
-    // A past expiry would delete the tenant at once.
-    if (adoption->record.expires_at_us() > get_cluster_time_us())
-      request.mutable_options()->set_expires_at_us(adoption->record.expires_at_us());
     request.set_restored_timeline(adoption->record.timeline());
     CO_ASSIGN_OR_RETURN(const TenantRecord tenant, co_await create_tenant(&cluster_, request));
     if (!catalog::preloads_library(tenant, "pg_cron")) co_return OkStatus();

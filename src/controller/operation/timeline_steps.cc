@@ -98,11 +98,11 @@ Action advance_creation(const StepContext& context) {
   transition.tenant = context.observations.plan;
   transition.tenant->set_state(TenantRecord::ACTIVE);
   const proto::CreateTenantRequest& request = context.operation.creation();
-  // A restoration passes on the expiry that the backup has.
-  const bool is_unprivileged = request.has_restored_timeline() && context.observations.source
-                                   ? context.observations.source->is_expiry_unprivileged()
-                                   : !context.operation.actor().is_admin();
-  transition.tenant->set_is_expiry_unprivileged(request.options().expires_at_us() != 0 && is_unprivileged);
+  const bool inherits_expiry =
+      request.is_undeletion() && !request.options().has_expires_at_us() && context.observations.source;
+  const bool is_unprivileged = inherits_expiry ? context.observations.source->is_expiry_unprivileged()
+                                               : !context.operation.actor().is_admin();
+  transition.tenant->set_is_expiry_unprivileged(transition.tenant->expires_at_us() != 0 && is_unprivileged);
   if (request.is_undeletion() && (request.has_source_lsn() || request.has_source_time_us()))
     transition.tenant->set_restored_lsn(transition.tenant->start_lsn());
   if (request.is_undeletion() && context.observations.source)

@@ -99,6 +99,9 @@ Task<Status> plan_record(Cluster* cluster, proto::CreateTenantRequest request, s
     tenant.set_source_name(creation.source->source_name());
     // A tenant from a backup can be protected.
     tenant.set_is_protected(creation.source->is_protected());
+    // A past expiry would delete the tenant at once.
+    if (creation.source->expires_at_us() > get_cluster_time_us())
+      tenant.set_expires_at_us(creation.source->expires_at_us());
     tenant.set_restored_lsn(creation.source->restored_lsn());
     *tenant.mutable_restored_end_lsns() = creation.source->restored_end_lsns();
     *tenant.mutable_former_timelines() = creation.source->former_timelines();
