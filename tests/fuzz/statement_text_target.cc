@@ -9,8 +9,9 @@ namespace {
 
 /// A text that ends in a constant, as one with an unterminated string does, counts as refused.
 bool parse_statement_text(std::string_view input) {
-  const std::string text = agent::normalize_statement(input);
+  const std::string text = agent::normalize_statement(input, /*is_complete=*/true);
   BATON_CHECK(text.size() <= input.size());
+  BATON_CHECK(text.starts_with(agent::normalize_statement(input, /*is_complete=*/false)));
   return !text.ends_with('?');
 }
 
