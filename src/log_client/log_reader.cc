@@ -15,7 +15,7 @@ constexpr uint32_t kMaxReadBytes = 4 * kMiB;
 constexpr int kMaxSizeHalvingCount = 4;
 /// Added to a read's own wait. A frozen keeper delays page reads by this much.
 constexpr Duration kReplyTimeout = 700ms;
-/// How long the rotation after empty reads skips the keeper that last timed out.
+/// How long the rotation after empty reads skips a keeper that has timed out.
 constexpr Duration kUnresponsiveKeeperDelay = 30s;
 constexpr Duration kProbeTimeout = 3s;
 /// While object storage has not answered, the keepers are asked again at this interval.
@@ -139,8 +139,20 @@ void LogReader::set_configuration(const proto::Configuration& configuration) {
 }
 
 void LogReader::select_next_keeper() {
-  const std::string& address = keepers_[++keeper_index_ % keepers_.size()].address();
-  if (address == unresponsive_address_ && Clock::now() < unresponsive_until_) ++keeper_index_;
+  std::erase_if(unresponsive_keepers_, [](const auto& entry) {
+    return *entry.second.has_probe_answer || Clock::now() >= entry.second.expiry_time;
+  });
+  for (size_t step = 1; step < keepers_.size(); ++step) {
+    if (unresponsive_keepers_.contains(keepers_[(keeper_index_ + step) % keepers_.size()].address()))
+      continue;
+    keeper_index_ += step;
+    return;
+  }
+  // The only responsive keeper may lag. Unlike a read, a probe of the others delays no WAL.
+  if (Clock::now() < next_probe_time_) return;
+  next_probe_time_ = Clock::now() + kReplyTimeout;
+  for (const auto& [address, keeper] : unresponsive_keepers_)
+    spawn(client_->get_executor(), probe_keeper(client_, address, timeline_, keeper.has_probe_answer));
 }
 
 Task<StatusOr<LogReader::Chunk>> LogReader::read(Lsn lsn, Duration wait) {
@@ -194,6 +206,7 @@ Task<StatusOr<LogReader::Chunk>> LogReader::read_from_keepers(Lsn lsn, Duration 
     if (response.ok()) {
       handle_access_(true);
       has_probe_answer_.reset();
+      unresponsive_keepers_.erase(address);
       if (size_halving_count_ > 0 && Clock::now() < start_time + kReplyTimeout / 2) --size_halving_count_;
       reply_timeout_ = std::max<Duration>(kReplyTimeout, reply_timeout_ * 15 / 16);
       commit_lsn_ = std::max(commit_lsn_, Lsn(response->message.commit_lsn()));
@@ -217,8 +230,7 @@ Task<StatusOr<LogReader::Chunk>> LogReader::read_from_keepers(Lsn lsn, Duration 
     is_trimmed_anywhere |= absl::IsOutOfRange(error);
     if (absl::IsDeadlineExceeded(error)) {
       size_halving_count_ = kMaxSizeHalvingCount;
-      unresponsive_address_ = address;
-      unresponsive_until_ = Clock::now() + kUnresponsiveKeeperDelay;
+      unresponsive_keepers_[address] = {.expiry_time = Clock::now() + kUnresponsiveKeeperDelay};
     }
   }
   handle_access_(is_trimmed_anywhere);

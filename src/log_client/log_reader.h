@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <memory>
 #include <optional>
 #include <string>
@@ -71,6 +72,11 @@ class LogReader {
   void report_progress(const proto::ReaderProgress& progress);
 
  private:
+  struct UnresponsiveKeeper {
+    TimePoint expiry_time;
+    std::shared_ptr<bool> has_probe_answer = std::make_shared<bool>(false);
+  };
+
   /// Asks each keeper once. Returns Aborted beyond a fork, and with an archive OutOfRange only if all have
   /// trimmed `lsn`.
   Task<StatusOr<Chunk>> read_from_keepers(Lsn lsn, Duration wait);
@@ -85,8 +91,9 @@ class LogReader {
   std::vector<proto::NodeAddress> keepers_;
   std::function<void(bool)> handle_access_ = [](bool) {};
   size_t keeper_index_ = 0;
-  std::string unresponsive_address_;
-  TimePoint unresponsive_until_;
+  /// By address, the keepers whose last read has timed out.
+  std::map<std::string, UnresponsiveKeeper> unresponsive_keepers_;
+  TimePoint next_probe_time_;
   Duration reply_timeout_;
   /// How often the size of a read is halved, so that a slow reader gets its replies within the timeout.
   int size_halving_count_ = 0;

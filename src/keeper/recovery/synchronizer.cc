@@ -60,6 +60,7 @@ Synchronizer::Synchronizer(const Options& options, Environment& environment, Log
 
 void Synchronizer::request_sync(Log& log) {
   if (log.is_removed()) return;
+  if (log.is_writer_silent) silent_timelines_.insert(log.timeline);
   const auto [position, is_new] = syncs_.try_emplace(log.timeline, Sync{.log = &log});
   Sync& sync = position->second;
   sync.is_poll_requested = true;
@@ -125,7 +126,17 @@ void Synchronizer::reconsider_logs() {
   }
 }
 
+void Synchronizer::sync_for_readers() {
+  for (const TimelineId timeline : std::exchange(silent_timelines_, {})) {
+    Log* log = store_.find_log(timeline);
+    if (log == nullptr || log->is_removed() || !log->is_writer_silent) continue;
+    silent_timelines_.insert(timeline);
+    if (std::exchange(log->has_expired_read, false)) request_sync(*log);
+  }
+}
+
 void Synchronizer::tick() {
+  sync_for_readers();
   const auto tick_budget_bytes = static_cast<int64_t>(
       std::min(background_rate_.get_rate_bytes(), peer_rate_bytes_) * to_seconds(kTickInterval));
   fetch_budget_bytes_ = std::min(fetch_budget_bytes_ + tick_budget_bytes, tick_budget_bytes);

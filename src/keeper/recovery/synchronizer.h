@@ -70,6 +70,8 @@ class Synchronizer {
     bool is_gap = false;
   };
 
+  /// The peers may hear a writer that is silent here, and a reader may reach only this keeper.
+  void sync_for_readers();
   void poll_peers(Sync& sync);
   /// Takes the next step that the answers so far allow. It can erase `sync`.
   void advance(Sync& sync);
@@ -105,6 +107,8 @@ class Synchronizer {
   std::map<TimelineId, Sync> syncs_;
   /// Logs that wait for a fetch slot or for the rate limit.
   absl::btree_set<TimelineId> throttled_timelines_;
+  /// The logs whose writer is silent.
+  absl::btree_set<TimelineId> silent_timelines_;
   size_t running_fetch_count_ = 0;
   int64_t fetch_budget_bytes_ = 0;
   /// From the last fetch reply. A keeper that is not active gets no verdicts from writers itself.

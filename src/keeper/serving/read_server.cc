@@ -115,7 +115,9 @@ void ReadServer::tick() {
     }
   }
   for (const TimelineId timeline : due_timelines) {
-    serve_reads_if(*store_.find_log(timeline), [&](const Read& read) { return read.deadline <= now; });
+    Log& log = *store_.find_log(timeline);
+    log.has_expired_read = log.is_writer_silent;
+    serve_reads_if(log, [&](const Read& read) { return read.deadline <= now; });
   }
 }
 

@@ -64,6 +64,8 @@ struct Log {
   /// When the holder of the promised term becomes silent, unless it is heard.
   TimePoint silence_time;
   bool is_writer_silent = false;
+  /// A read has waited in vain while the writer was silent. The Synchronizer resets it.
+  bool has_expired_read = false;
   /// The latest term whose writer has reported proto::Append.has_waived_clean_stop to this process.
   Term clean_stop_waiver_term;
   /// This keeper has taken over the uploads from keepers that rank before it.
