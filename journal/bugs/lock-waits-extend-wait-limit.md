@@ -1,17 +1,13 @@
-# Lock waits before an outage delayed its error
+# Open: lock waits around an outage delayed its error
 
-**Found by** the history checker's scenario `keepers`, once. That history was not kept.
+**Found by** the history checker's scenario `keepers`, once, on an overloaded machine. That history was not kept.
 
-**Symptom.** A write that waited for locks before and after the loss of a quorum got its error after 13.4 s instead of at most 12 s.
+**Symptom.** A write that waited for locks before and after the loss of a quorum got its error after 13.4 s. The checker allows 12 s.
 
-**Cause.** The proxy cannot see lock waits, and exempted 2 s or more on a healthy link from the wait limit. The workload's `lock_timeout` of 1 s applies to each lock,
-and a write can wait for several.
+**Cause.** The wait limit does not apply to a statement that runs or waits for a lock, so the proxy exempts 2 s or more on a healthy link. The checker adds one
+`lock_timeout` of 1 s to the limit, but that timeout applies to each lock, and a write can wait for several.
 
-**Fix.** Time on a healthy link is exempt only from half of the wait limit on. A request that has had less, and is in an outage when the limit expires, fails then.
+**Failed attempt.** Exempting such time only from 5 s on was undone. An independent tester (a model) showed that a statement that had run for 4.3 s then got `08007` in an
+outage of 7 s, which the manual rules out. The proxy cannot tell a lock wait from a running statement.
 
-**Rejected.** Applying the limit after the outage has ended. The proxy would end a running statement on a healthy cluster, because it had first waited for a swap.
-So a request can still take an outage's time plus that of the lock waits after it.
-
-**Cost.** A request that began less than 5 s before an outage survives a shorter one: in the worst case 5.3 s instead of 8.5 s.
-
-**Test.** `test_wait_limit_includes_a_lock_wait_before_the_loss_of_a_quorum` in `tests/integration/proxy/test_running_requests.py` failed without the fix.
+**Test.** None: the guarantee permits this delay, and only the checker's allowance does not. That allowance is unchanged.

@@ -9,6 +9,9 @@
 **Fix.** During a drain the gateway grants such a listener one further window at a time, while its link keeps up, and the proxy buffers the output. Later credit
 repays that if the swap is abandoned. Until its deadline, the drain does not pause meanwhile.
 
+**Failed attempt.** At first the credit also went to a listener's running request. An independent tester (a model) showed that a drain then pushed a large result into
+the proxy, which ended the session at its limit. `test_drain_does_not_make_the_proxy_buffer_a_listeners_result` failed on that version.
+
 **Cost.** A proxy buffers up to 256 MiB more per tenant and swap, within its limit of 200 MB per session. Such a swap takes 0.5 s longer, and up to its drain timeout
 if the proxy does not read.
 

@@ -6,7 +6,7 @@
 
 **Cause.** A full agent leaves a primary's start to the other candidates, but a replica has one agent, and the controller did not know that it was full.
 
-**Fix.** An agent reports that it is full with its traffic. The controller asks full agents for their computes, moves each replica that one of them
+**Fix.** An agent reports with its traffic that it has no slot, port or memory left. The controller asks full agents for their computes, moves each replica that one of them
 lacks to an agent with room, and selects a full agent for a replica only if all are full.
 
 **Cost.** The move takes up to one round of the traffic, by default 10 s. Agents of 0.2.0 never count as full.

@@ -7,9 +7,12 @@ although two agents could run it. `undelete` has no option that avoids this.
 
 **Cause.** Placement and repair ignored an agent's memory, and the check of the settings then required even unchanged ones to fit every candidate.
 
-**Fix.** An agent whose `compute_memory` is below an explicit `shared_buffers` is selected only while no larger one accepts tenants. A creation applies its
-options before the placement. Settings that need no more memory than before must fit only one candidate.
+**Fix.** An agent whose `compute_memory` is below an explicit `shared_buffers` is no initial candidate while a larger one accepts tenants, and repair prefers larger ones. A creation
+applies its options before the placement. Settings that need no more memory than before must fit only one candidate.
 
-**Cost.** Such a tenant can have fewer than three candidates. A candidate that is too small already stays one.
+**Failed attempt.** At first repair excluded such agents too. An independent tester (a model) showed that a tenant could then be left with one candidate, and that an agent
+just above `shared_buffers` still blocked a creation.
+
+**Cost.** A small agent can still be a candidate, and then runs the tenant beyond its budget.
 
 **Test.** The first two tests of `tests/integration/tenants/test_agent_capacity.py`. Both failed without the fix.

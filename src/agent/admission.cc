@@ -20,6 +20,11 @@ bool parse_port(std::string_view text, uint16_t& port) {
   return error == std::errc() && end == text.data() + text.size() && port != 0;
 }
 
+Status make_port_error(PortRange ports) {
+  return make_error(StatusCode::kResourceExhausted, "no port of compute_ports={}-{} is free", ports.first,
+                    ports.last);
+}
+
 }  // namespace
 
 StatusOr<PortRange> parse_port_range(std::string_view text) {
@@ -46,6 +51,7 @@ Status ResourcePool::check_capacity() const {
     return make_error(StatusCode::kResourceExhausted, "the agent runs max_computes={} computes",
                       max_compute_count_);
   }
+  if (std::cmp_greater(used_ports_.size(), ports_.last - ports_.first)) return make_port_error(ports_);
   if (const MemoryStatus memory = read_memory_status();
       memory.available_bytes < std::min(kMinAvailableMemoryBytes, memory.size_bytes / 16)) {
     return make_error(StatusCode::kResourceExhausted, "the agent has only {} MiB of available memory",
@@ -98,8 +104,7 @@ StatusOr<uint16_t> ResourcePool::allocate_port() {
     used_ports_.insert(port);
     return port;
   }
-  return make_error(StatusCode::kResourceExhausted, "no port of compute_ports={}-{} is free", ports_.first,
-                    ports_.last);
+  return make_port_error(ports_);
 }
 
 Task<StartQueue::Permit> StartQueue::acquire(double priority) {

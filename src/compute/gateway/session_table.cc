@@ -548,7 +548,8 @@ bool SessionTable::extend_listener_windows() {
       continue;
     SessionSlot& slot = shared_state.sessions[session->index];
     has_backlog |= now_ < session->extra_credit_time + kExtraCreditTimeout;
-    if (!slot.is_awaiting_credit || total_bytes >= kMaxExtraCreditBytes) continue;
+    // The output of a request is its result, which may be of any size.
+    if (!slot.is_awaiting_credit || slot.is_in_request || total_bytes >= kMaxExtraCreditBytes) continue;
     has_backlog = true;
     // The output must not accumulate in this process, where it would delay the link's Handover.
     if (session->origin.connection->get_pending_output_bytes() > link::kWindowBytes) continue;

@@ -141,12 +141,13 @@ size_t Inventory::count_in_zone(const NodeIds& node_ids, const std::string& zone
 
 NodeIds Inventory::list_small_agents(const proto::TenantRecord& tenant) const {
   if (!tenant.settings().contains("shared_buffers")) return {};
-  const uint64_t buffers_bytes = catalog::find_buffers_bytes(tenant).value_or(0);
+  // With default capacities, this exceeds the whole shared memory.
+  const uint64_t shared_bytes = catalog::find_buffers_bytes(tenant).value_or(0) / 8 * 9 + 64 * kMiB;
   NodeIds small_ids;
   bool has_larger_agent = false;
   for (const auto& [id, usage] : nodes_) {
     if (usage.role != kAgent) continue;
-    if (usage.capacity_bytes != 0 && usage.capacity_bytes <= buffers_bytes) {
+    if (usage.capacity_bytes != 0 && usage.capacity_bytes < shared_bytes) {
       small_ids.push_back(id);
     } else {
       has_larger_agent |= usage.accepts_tenants() && !get_traffic(tenant).unsuitable_agent_ids.contains(id);
@@ -167,13 +168,13 @@ Inventory::Demand Inventory::make_demand(const proto::TenantRecord& tenant, cons
   }
   const std::set<std::string>& unsuitable_ids = get_traffic(tenant).unsuitable_agent_ids;
   excluded.insert(excluded.end(), unsuitable_ids.begin(), unsuitable_ids.end());
-  if (role == kAgent) std::ranges::move(list_small_agents(tenant), std::back_inserter(excluded));
   return {role,
           get_weight(tenant, role),
           std::move(peers),
           std::move(excluded),
           std::move(hosts),
-          tenant.timeline()};
+          tenant.timeline(),
+          role == kAgent ? list_small_agents(tenant) : NodeIds()};
 }
 
 const NodeUsage* Inventory::select_node(const Demand& demand) const {
@@ -181,11 +182,11 @@ const NodeUsage* Inventory::select_node(const Demand& demand) const {
   std::vector<std::string> peer_zones;
   peer_zones.reserve(demand.peers.size());
   for (const std::string& node_id : demand.peers) peer_zones.push_back(get_node(node_id).node.zone());
-  std::tuple best_class(true, SIZE_MAX, true);
+  std::tuple best_class(true, true, SIZE_MAX, true);
   for (const auto& [id, usage] : nodes_) {
     if (usage.role != demand.role || usage.is_draining || std::ranges::count(demand.excluded, id) > 0)
       continue;
-    const std::tuple node_class(!usage.health.is_live,
+    const std::tuple node_class(!usage.health.is_live, std::ranges::count(demand.avoided, id) > 0,
                                 static_cast<size_t>(std::ranges::count(peer_zones, usage.node.zone())),
                                 usage.health.is_slow());
     if (node_class < best_class) candidates.clear();

@@ -81,6 +81,8 @@ class Inventory {
     std::vector<size_t> hosts;
     /// Breaks ties.
     uint64_t seed = 0;
+    /// The agents that are too small for the tenant, while a larger one accepts tenants.
+    NodeIds avoided;
   };
 
   Inventory(const std::vector<catalog::NodePtr>& nodes,
@@ -112,9 +114,9 @@ class Inventory {
   /// Describes an addition to `peers`. Nodes that are `excluded` but not `peers` are leaving the tenant.
   [[nodiscard]] Demand make_demand(const proto::TenantRecord& tenant, const std::string& role, NodeIds peers,
                                    NodeIds excluded) const;
-  /// Returns the best node, or null: neither draining nor excluded, then by preference live, in the zone
-  /// with the fewest peers, and not slow. Of those that are not overloaded beside the least utilized one, the
-  /// greatest affinity wins.
+  /// Returns the best node, or null: neither draining nor excluded, then by preference live, not avoided, in
+  /// the zone with the fewest peers, and not slow. Of those that are not overloaded beside the least utilized
+  /// one, the greatest affinity wins.
   [[nodiscard]] const NodeUsage* select_node(const Demand& demand) const;
   /// Whether `source`, with `added_load`, should leave the assignment to `target`. A node with a greater
   /// affinity to the tenant's other hosts tolerates more load.
@@ -124,8 +126,6 @@ class Inventory {
 
  private:
   void add_load(const std::string& node_id, int64_t load, int64_t traffic_load, bool is_first_rank);
-  /// Returns the agents whose compute_memory is below the tenant's explicit shared_buffers. They are a last
-  /// resort, so the list is empty unless another agent accepts tenants.
   [[nodiscard]] NodeIds list_small_agents(const proto::TenantRecord& tenant) const;
   [[nodiscard]] int64_t get_wal_weight(const proto::TenantRecord& tenant) const;
 

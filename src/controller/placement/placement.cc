@@ -10,7 +10,10 @@ StatusOr<NodeIds> select_nodes(const Inventory& inventory, const proto::TenantRe
                                const std::string& role, size_t count) {
   NodeIds node_ids;
   while (node_ids.size() < count) {
-    const NodeUsage* usage = inventory.select_node(inventory.make_demand(tenant, role, node_ids, node_ids));
+    Inventory::Demand demand = inventory.make_demand(tenant, role, node_ids, node_ids);
+    // The settings must fit every initial candidate. Repair adds a smaller one at the last rank.
+    std::ranges::copy(demand.avoided, std::back_inserter(demand.excluded));
+    const NodeUsage* usage = inventory.select_node(demand);
     if (usage == nullptr) break;
     node_ids.push_back(usage->node.id());
   }

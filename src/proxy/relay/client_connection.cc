@@ -16,8 +16,7 @@ constexpr Duration kSwapTimeout = 3s;
 /// A link is in an outage once it has lacked an answer or a quorum for this long.
 constexpr Duration kMinOutageTime = 500ms;
 /// Time on a healthy link is exempt from the wait limit, because the request may be running. A shorter time
-/// than this, or than half of the wait limit, counts: the request may as well have been queued, paused by a
-/// drain, or blocked by the locks of other sessions.
+/// than this counts, since the request may as well have been queued or paused by a drain.
 constexpr Duration kMinExemptTime = 2s;
 /// A request that has had this long on one healthy link is running. Its outages do not add up if
 /// kMinRecoveryTime separates them.
@@ -137,7 +136,7 @@ void ClientConnection::limit_stall_time(Duration elapsed) {
   const Duration wait_time = Clock::now() - *wait_start_time_;
   // The start of an outage counts once it has been recognized.
   stall_time_ = std::max(stall_time_ + elapsed, std::min(outage_time, wait_time));
-  if (wait_time - stall_time_ < std::max(kMinExemptTime, identity_.wait_limit / 2)) stall_time_ = wait_time;
+  if (wait_time - stall_time_ < kMinExemptTime) stall_time_ = wait_time;
   if (stall_time_ < identity_.wait_limit + kStallMargin || is_within_wait_limit()) return;
   if (link_ != nullptr && link_->get_outage_time() >= kMinOutageTime) {
     stall_cause_ = link_->describe_outage();

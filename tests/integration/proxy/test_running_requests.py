@@ -8,7 +8,7 @@ import time
 import psutil
 
 from support.computes import wait_for_event
-from support.libpq_requests import has_result, read_error, read_result, send_query
+from support.libpq_requests import read_result, send_query
 from support.processes import resume_processes, send_signal
 from support.protocol_client import ProtocolClient, encode_query
 
@@ -47,25 +47,3 @@ def test_separate_quorum_outages_do_not_end_a_running_statement(new_cluster):
         blocker.execute("ROLLBACK")
 
         assert read_result(waiter).error_message == b""
-
-
-def test_wait_limit_includes_a_lock_wait_before_the_loss_of_a_quorum(new_cluster):
-    cluster = new_cluster
-    cluster.start(node_options={"proxy.wait_limit": "20s"})
-    cluster.query("CREATE TABLE item AS SELECT 1 AS id")
-    keepers = [psutil.Process(node["pid"]) for node in cluster.list_nodes("keeper")[:2]]
-    with contextlib.closing(cluster.connect()) as blocker, contextlib.closing(cluster.connect()) as waiter:
-        blocker.execute("BEGIN; UPDATE item SET id = 2")
-        start_time = time.monotonic()
-        send_query(waiter, "UPDATE item SET id = 3")
-        assert not has_result(waiter, timeout=7.5)
-        send_signal(keepers, signal.SIGSTOP)
-        try:
-            sqlstate, message = read_error(waiter)
-            elapsed_seconds = time.monotonic() - start_time
-        finally:
-            resume_processes(keepers)
-
-    assert sqlstate == "08007" and "no quorum of keepers" in message
-    # The limit of the outage alone expires after 7.5 + 17 s.
-    assert 20 <= elapsed_seconds < 24

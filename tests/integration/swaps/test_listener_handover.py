@@ -142,3 +142,17 @@ def test_listener_with_unread_notifications_survives_a_swap(cluster):
     cluster.swap()
 
     check_notifications(cluster, listeners)
+
+
+def test_drain_does_not_make_the_proxy_buffer_a_listeners_result(cluster):
+    row_count = 26_000
+    agent_id = cluster.get_tenant()["primary"]["agent"]
+    listener, _ = open_listener(cluster)
+    statement = f"COPY (SELECT repeat('x', 10000) FROM generate_series(1, {row_count})) TO STDOUT"
+    with ThreadPoolExecutor() as pool, listener:
+        with listener.cursor().copy(statement) as copy:
+            drain = pool.submit(cluster.run, "node", "drain", agent_id)
+            wait_until(lambda: cluster.get_node(agent_id)["is_draining"], "the drain")
+            time.sleep(8)  # The duration of the client's stall, in which the 260 MB would exceed the proxy's limit.
+            assert sum(1 for _ in copy) == row_count
+        drain.result()
