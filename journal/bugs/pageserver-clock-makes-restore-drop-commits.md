@@ -13,7 +13,7 @@ point ends before the first transaction record with a later time.
 **Failed attempt.** At first they still counted as transaction ends. A restore to a time between the last commit and a crash then included all WAL up to
 the crash, such as a later `setval` or half of a `DROP DATABASE`. An independent tester (a model) of the core found this.
 
-**Remainder.** Such records in existing WAL keep their time. A primary whose own clock is ahead has the same effect, as in PostgreSQL.
+**Remainder.** Such records in existing WAL keep their time. A primary's own clock [had the same effect](agent-clock-makes-restore-drop-later-commits.md).
 
 **Cost.** None.
 

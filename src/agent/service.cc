@@ -16,6 +16,7 @@
 #include "agent/term/pageserver_client.h"
 #include "agent/term/predecessor.h"
 #include "catalog/tenant_size.h"
+#include "node/clock_monitor.h"
 #include "node/disk_monitor.h"
 #include "node/role_reads.h"
 #include "node/tenant_exchange.h"
@@ -156,6 +157,7 @@ Status AgentService::start(node::Node& node) {
   refresh_pool_.emplace(2);
   disk_check_pool_.emplace(1);
   disk_monitor_.emplace(node);
+  node::start_clock_monitor(node);
   add_handlers(node);
   add_requirement_handlers(*node.router);
   spawn(node.executor, maintain_requirement_copies(context_.get(), &supervisors_));

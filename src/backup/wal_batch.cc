@@ -9,6 +9,7 @@
 
 #include "backup/stream_ends.h"
 #include "common/checksum.h"
+#include "common/cluster_time.h"
 #include "common/crypto.h"
 #include "common/file.h"
 #include "log_client/wal_archive.h"
@@ -93,7 +94,7 @@ void WalBatch::add_chunk(const proto::StreamPosition& end, std::string_view wal)
 
 Status WalBatch::upload(const Bucket& bucket) const {
   const std::string header = encode_stored_message(header_);
-  return bucket.root->put(fmt::format("{}{:016x}-{:016x}-{}", kBatchPrefix, get_unix_time_us(),
+  return bucket.root->put(fmt::format("{}{:016x}-{:016x}-{}", kBatchPrefix, get_cluster_time_us(),
                                       generate_random_id(), header.size()),
                           header + wal_);
 }

@@ -2,13 +2,15 @@
 
 #include <algorithm>
 #include <mutex>
-#include <optional>
 
 namespace baton {
 namespace {
 
 /// Synchronized clocks differ by less.
 constexpr int64_t kToleranceUs = 100'000;
+constexpr int64_t kTransactionToleranceUs = 5'000'000;
+/// The timeout of a probe in node/clock_monitor.cc.
+constexpr int64_t kMaxReadingErrorUs = 1'000'000;
 
 std::mutex median_mutex;
 std::optional<ClockOffset> median_offset;
@@ -27,6 +29,20 @@ int64_t ClockOffset::correct_time_us(int64_t local_time_us) const {
   return std::abs(time_us - local_time_us) <= kToleranceUs ? local_time_us : time_us;
 }
 
+int64_t ClockOffset::select_transaction_time_us(int64_t local_time_us) const {
+  const int64_t monotonic_us = to_monotonic_us(Clock::now());
+  const int64_t local_offset_us = local_time_us - monotonic_us;
+  const bool is_within_tolerance = local_offset_us >= min_us - kTransactionToleranceUs &&
+                                   local_offset_us <= max_us + kTransactionToleranceUs;
+  return is_within_tolerance ? local_time_us : monotonic_us + min_us;
+}
+
+bool ClockOffset::differs_from(const ClockOffset& other) const {
+  const int64_t gap_us = std::max(min_us, other.min_us) - std::min(max_us, other.max_us);
+  return gap_us > kToleranceUs ||
+         std::max(std::abs(min_us - other.min_us), std::abs(max_us - other.max_us)) > kMaxReadingErrorUs;
+}
+
 void set_node_clocks(std::vector<ClockOffset> offsets) {
   std::optional<ClockOffset> median;
   if (!offsets.empty()) {
@@ -37,6 +53,11 @@ void set_node_clocks(std::vector<ClockOffset> offsets) {
   }
   const std::lock_guard lock(median_mutex);
   median_offset = median;
+}
+
+std::optional<ClockOffset> find_cluster_clock_offset() {
+  const std::lock_guard lock(median_mutex);
+  return median_offset;
 }
 
 int64_t get_cluster_time_us() {

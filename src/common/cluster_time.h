@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <vector>
 
 #include "common/units.h"
@@ -14,6 +15,12 @@ struct ClockOffset {
 
   /// Returns that machine's present time, or `local_time_us` if the two are about equal.
   [[nodiscard]] int64_t correct_time_us(int64_t local_time_us) const;
+  /// Returns `local_time_us` if it is within 5 s of that machine's present time, so that the result is
+  /// ordered with clock_timestamp(). Otherwise returns the lower bound of that time, which precedes the
+  /// commit's reply.
+  [[nodiscard]] int64_t select_transaction_time_us(int64_t local_time_us) const;
+  /// Returns whether `other` differs by more than the error of a reading.
+  [[nodiscard]] bool differs_from(const ClockOffset& other) const;
 
   int64_t min_us = 0;
   int64_t max_us = 0;
@@ -21,6 +28,9 @@ struct ClockOffset {
 
 /// Replaces the clocks that get_cluster_time_us follows. Thread-safe.
 void set_node_clocks(std::vector<ClockOffset> offsets);
+
+/// Returns the median of those clocks, or nullopt if there are none. Thread-safe.
+std::optional<ClockOffset> find_cluster_clock_offset();
 
 /// Returns the local Unix time, unless most of those clocks are ahead of it, or most are behind. Then it
 /// returns their median. Thread-safe.

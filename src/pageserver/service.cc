@@ -2,6 +2,7 @@
 
 #include "backup/jobs.h"
 #include "node/catalog_proof.h"
+#include "node/clock_monitor.h"
 #include "node/disk_monitor.h"
 #include "node/object_storage.h"
 #include "pageserver/backup/backup_handlers.h"
@@ -62,6 +63,7 @@ class PageServer final : public node::Service {
           context_->swaps.record_notice(TimelineId(notice.timeline()), Clock::now());
         });
     disk_monitor_.emplace(node);
+    node::start_clock_monitor(node);
     spawn(node::start_event_loops("ps-cache", 1).front(), sweep_cache());
     return OkStatus();
   }

@@ -1,19 +1,50 @@
 """Runs a node as on a machine whose wall clock is wrong."""
 
+import ctypes
+import mmap
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from support.cluster import CLIENT_ENVIRONMENT, run_program
+from support.name_service import CLONE_NEWNS, call_libc, mount_private_etc
+
+SOURCE_PATH = Path(__file__).with_name("clock_offset.c")
+PRELOAD_ENVIRONMENT = CLIENT_ENVIRONMENT | {"ASAN_OPTIONS": "verify_asan_link_order=0"}
 
 
 def restart_with_clock_offset(cluster, node_id, offset_seconds):
     library = cluster.directory / "clock_offset.so"
     if not library.exists():
-        run_program("cc", "-shared", "-fPIC", "-o", library, Path(__file__).with_name("clock_offset.c"))
-    environment = {
-        "LD_PRELOAD": str(library),
-        "CLOCK_OFFSET_SECONDS": str(offset_seconds),
-        "ASAN_OPTIONS": "verify_asan_link_order=0",
-    }
+        run_program("cc", "-shared", "-fPIC", "-o", library, SOURCE_PATH)
+    environment = {"LD_PRELOAD": str(library), "CLOCK_OFFSET_SECONDS": str(offset_seconds)}
     cluster.stop_node(node_id)
-    cluster.run("node", "start", node_id, env=CLIENT_ENVIRONMENT | environment)
+    cluster.run("node", "start", node_id, env=PRELOAD_ENVIRONMENT | environment)
     cluster.wait_until_up(node_id)
+
+
+def restart_with_adjustable_clock(cluster, node_id, offset_seconds):
+    """Returns the offset in seconds as a c_int64, whose `value` sets the clock of the node and of its computes.
+
+    A compute inherits no LD_PRELOAD, so the node gets a mount namespace with its own /etc/ld.so.preload.
+    """
+
+    def start_in_namespace():
+        call_libc("unshare", CLONE_NEWNS)
+        run_program("mount", "--make-rprivate", "/")
+        mount_private_etc(cluster.directory / f"{node_id}-etc")
+        library, offset_path, preload_path = (Path("/etc", name) for name in ("clock.so", "clock", "ld.so.preload"))
+        run_program("cc", "-shared", "-fPIC", f'-DOFFSET_PATH="{offset_path}"', "-o", library, SOURCE_PATH)
+        offset_path.write_bytes(ctypes.c_int64(offset_seconds))
+        preload_path.write_text(f"{library}\n")
+        for path in (library, offset_path, preload_path):
+            path.chmod(0o644)
+        cluster.run("node", "start", node_id, env=PRELOAD_ENVIRONMENT)
+        with offset_path.open("r+b") as file:
+            return ctypes.c_int64.from_buffer(mmap.mmap(file.fileno(), 0))
+
+    cluster.stop_node(node_id)
+    # The namespace belongs to that thread and its descendants.
+    with ThreadPoolExecutor(1) as executor:
+        offset = executor.submit(start_in_namespace).result()
+    cluster.wait_until_up(node_id)
+    return offset

@@ -13,6 +13,7 @@
 #include "catalog/tenant_size.h"
 #include "common/address.h"
 #include "common/agent_lease.h"
+#include "common/cluster_time.h"
 #include "common/crypto.h"
 #include "common/hot_page_list.h"
 #include "common/name_cache.h"
@@ -403,6 +404,7 @@ void Compute::queue_changed_files() {
   for (proto::ShardRoute& route : make_shard_routes(*context_.node.catalog, *tenant_)) {
     *spec_.add_shards() = std::move(route);
   }
+  update_clock_offset();
   queue_hosts_file();
   std::string spec = encode_stored_message(spec_);
   std::string configuration = catalog::render_configuration(make_compute_parameters(*tenant_, local_));
@@ -415,6 +417,16 @@ void Compute::queue_changed_files() {
                                                              configuration, configuration_version_)}});
   written_spec_ = std::move(spec);
   written_configuration_ = std::move(configuration);
+}
+
+bool Compute::update_clock_offset() {
+  const std::optional<ClockOffset> offset = find_cluster_clock_offset();
+  if (is_replica() || spec_.is_placeholder() || !offset ||
+      !offset->differs_from({.min_us = spec_.min_clock_offset_us(), .max_us = spec_.max_clock_offset_us()}))
+    return false;
+  spec_.set_min_clock_offset_us(offset->min_us);
+  spec_.set_max_clock_offset_us(offset->max_us);
+  return true;
 }
 
 void Compute::queue_hosts_file() {
@@ -442,6 +454,7 @@ Task<> Compute::refresh_hosts_file(std::weak_ptr<Compute> weak_self) {
     const auto self = weak_self.lock();
     if (!self || !self->end_cause_.ok()) co_return;
     self->queue_hosts_file();
+    if (self->update_clock_offset()) self->update_tenant(self->tenant_);
   }
 }
 

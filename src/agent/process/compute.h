@@ -115,6 +115,9 @@ class Compute : public std::enable_shared_from_this<Compute> {
   Task<Status> write_changed_files();
   /// Gives the compute the addresses of its keepers' and page servers' host names.
   void queue_hosts_file();
+  /// Returns whether it has changed `spec_`.
+  bool update_clock_offset();
+  /// Also keeps the spec's clock offset current.
   static Task<> refresh_hosts_file(std::weak_ptr<Compute> weak_self);
   void update_group_limits() const;
   void send_lease_byte(char byte);

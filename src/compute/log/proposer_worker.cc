@@ -13,6 +13,7 @@
 #include "compute/log/lease_monitor.h"
 #include "compute/log/quorum_flush.h"
 #include "compute/log/replica_feedback.h"
+#include "compute/log/transaction_time.h"
 #include "compute/log/unlogged_creations.h"
 #include "compute/log/wal_ring.h"
 #include "compute/spec.h"
@@ -58,6 +59,7 @@ class ProposerWorker final : KeeperListener {
     connections_.add_wake_source(postmaster_alive_fds[POSTMASTER_FD_WATCH]);
     proposer_.update_configuration(spec.keepers());
     pacer_.record_commit(start_lsn_, Clock::now());
+    update_clock_offset();
   }
 
   [[noreturn]] void run() {
@@ -121,6 +123,7 @@ class ProposerWorker final : KeeperListener {
       ConfigReloadPending = false;
       ProcessConfigFile(PGC_SIGHUP);
       proposer_.update_configuration(get_spec().keepers());
+      update_clock_offset();
     }
   }
 
@@ -280,6 +283,7 @@ extern "C" PGDLLEXPORT void baton_run_proposer(Datum /*argument*/) {
 }
 
 void register_proposer_worker() {
+  init_transaction_time();
   BackgroundWorker worker = {
       .bgw_name = "baton proposer",
       .bgw_type = "baton proposer",

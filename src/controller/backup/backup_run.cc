@@ -442,7 +442,8 @@ Task<StatusOr<bool>> BackupRun::attempt_copy(TenantRecord record, proto::Timelin
   if (std::ranges::count(copy.manifest_keys(), "") > 0) co_return false;
 
   // The manifests were read first, so the WAL reaches the end of each.
-  copy.set_time_us(record.has_history_end() ? record.history_end().time_us() : get_unix_time_us());
+  const int64_t now_us = co_await cluster_.monitor.read_cluster_time_us();
+  copy.set_time_us(record.has_history_end() ? record.history_end().time_us() : now_us);
   CO_ASSIGN_OR_RETURN(const Lsn commit_lsn, co_await archive_committed_wal(record));
   if (!record.has_history_end()) {
     CO_ASSIGN_OR_RETURN(const proto::LogState log, co_await read_committed_log(record));

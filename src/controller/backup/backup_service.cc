@@ -104,7 +104,7 @@ Task<StatusOr<proto::BackupReport>> BackupService::create_backup(proto::CreateBa
   proto::BackupReport report;
   report.set_job_id(job.id());
   *report.mutable_held_timelines() = job.held_timelines();
-  report.set_time_us(get_unix_time_us());
+  report.set_time_us(co_await cluster_.monitor.read_cluster_time_us());
   co_return report;
 }
 
@@ -163,7 +163,7 @@ Task<StatusOr<proto::BackupReport>> BackupService::get_status(proto::GetBackupSt
   }
   if (const Status error = jobs.ok() ? jobs->restoration_error : jobs.status(); !error.ok())
     report.set_restoration_error(std::string(error.message()));
-  report.set_time_us(get_unix_time_us());
+  report.set_time_us(get_cluster_time_us());
   co_return report;
 }
 

@@ -101,7 +101,7 @@ bool ContinuousBackup::is_copy_due(const proto::TenantRecord& record, const Time
   }
   const uint64_t new_bytes = state.streamed.lsn() - std::min(state.streamed.lsn(), copy->second.end_lsn());
   // A stream stalls if the cluster has deleted the WAL at its position, and only a copy moves that.
-  const bool is_stalled = std::chrono::microseconds(get_unix_time_us() - state.streamed.time_us()) >=
+  const bool is_stalled = std::chrono::microseconds(get_cluster_time_us() - state.streamed.time_us()) >=
                           std::max(copy_interval_, kMinStallDuration);
   return new_bytes >= kMaxReplayBytes ||
          age >= (new_bytes > 0 || is_stalled ? copy_interval_ : kIdleCopyInterval);
@@ -270,13 +270,15 @@ proto::BackupReport ContinuousBackup::make_report() const {
 }
 
 void ContinuousBackup::collect_metrics(metrics::Snapshot& snapshot) const {
+  const int64_t now_us = get_cluster_time_us();
   for (const catalog::TenantPtr& tenant : cluster_.node.catalog->list_tenants()) {
     if (tenant->state() != proto::TenantRecord::ACTIVE) continue;
     int64_t time_us = get_position(tenant->timeline()).time_us();
-    if (time_us == 0) time_us = std::max(start_time_us_, tenant->created_at_us());
-    snapshot.add_gauge(
-        "baton_controller_backup_lag_seconds", "Age of the oldest commit that the second bucket may lack",
-        {{"tenant", tenant->name()}}, to_seconds(std::chrono::microseconds(get_unix_time_us() - time_us)));
+    if (time_us == 0)
+      time_us = std::max(now_us - (Clock::now() - start_time_) / 1us, tenant->created_at_us());
+    snapshot.add_gauge("baton_controller_backup_lag_seconds",
+                       "Age of the oldest commit that the second bucket may lack",
+                       {{"tenant", tenant->name()}}, to_seconds(std::chrono::microseconds(now_us - time_us)));
   }
 }
 

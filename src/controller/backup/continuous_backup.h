@@ -58,7 +58,7 @@ class ContinuousBackup : public std::enable_shared_from_this<ContinuousBackup> {
   Cluster& cluster_;
   const proto::BackupJob job_;
   const Duration copy_interval_;
-  const int64_t start_time_us_ = get_unix_time_us();
+  const TimePoint start_time_ = Clock::now();
   bool is_stopped_ = false;
   std::shared_ptr<BackupRun> run_;
   std::optional<std::pair<uint32_t, int64_t>> catalog_version_;

@@ -34,6 +34,11 @@ Task<bool> NodeMonitor::check_liveness(std::string node_id) {
   co_return get_health(node_id).is_live;
 }
 
+Task<int64_t> NodeMonitor::read_cluster_time_us() {
+  while (!has_compared_clocks_) co_await sleep_for(kProbeInterval);
+  co_return get_cluster_time_us();
+}
+
 Task<> NodeMonitor::recheck_down_nodes() {
   std::vector<Task<bool>> checks;
   for (const auto& [node_id, observation] : observations_) {

@@ -45,6 +45,8 @@ class NodeMonitor {
 
   /// Whether get_cluster_time_us reflects a probe of every node that was registered at the start.
   [[nodiscard]] bool has_compared_clocks() const { return has_compared_clocks_; }
+  /// Returns get_cluster_time_us once has_compared_clocks, which takes at most the timeout of a probe.
+  Task<int64_t> read_cluster_time_us();
 
  private:
   struct Observation {

@@ -1,5 +1,6 @@
 #include "controller/recovery/tenant_recovery.h"
 
+#include "common/cluster_time.h"
 #include "common/crypto.h"
 #include "consensus/quorum.h"
 #include "controller/placement/placement.h"
@@ -36,7 +37,7 @@ StatusOr<TenantRecord> place_successor(const Cluster& cluster, const TenantRecor
   successor.set_postgres_major_version(catalog::get_postgres_major_version(tenant));
   successor.set_timeline(generate_random_id());
   successor.set_controller_id(cluster.node.get_id());
-  successor.set_created_at_us(get_unix_time_us());
+  successor.set_created_at_us(get_cluster_time_us());
   successor.set_size_bytes(tenant.size_bytes());
   Inventory inventory = cluster.make_inventory();
   inventory.count_assignments(tenant, -1);

@@ -1,5 +1,7 @@
 #include "pageserver/backup/wal_streams.h"
 
+#include "common/cluster_time.h"
+
 namespace baton::pageserver {
 namespace {
 
@@ -84,7 +86,7 @@ Task<StatusOr<proto::StreamPosition>> WalStreams::find_commit_position(catalog::
            state.writer().term() == state.term() && state.commit_lsn() == state.flush_lsn();
   };
   proto::StreamPosition position;
-  position.set_time_us(get_unix_time_us());
+  position.set_time_us(get_cluster_time_us());
   // A suspended tenant costs no request. In a partition, the watcher keeps outdated states for some seconds.
   const TimePoint now = Clock::now();
   const auto is_recently_idle = [&](const proto::LogState& state) {
@@ -111,7 +113,8 @@ Task<Status> WalStreams::copy_committed_wal(Stream* stream, log_client::LogReade
                                                      "WAL bytes streamed to the second bucket");
   const TimelineId timeline(stream->position.timeline());
   const catalog::TenantPtr tenant = node_.catalog->find_tenant(timeline);
-  if (!tenant) co_return OkStatus();
+  // Readers keep the highest time of a stream, so it must never come from a clock that was not compared.
+  if (!tenant || !find_cluster_clock_offset()) co_return OkStatus();
   CO_ASSIGN_OR_RETURN(const proto::StreamPosition committed, co_await find_commit_position(tenant));
   const Lsn commit_lsn(committed.lsn());
   const int64_t time_us = committed.time_us();

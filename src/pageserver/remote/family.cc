@@ -6,6 +6,7 @@
 #include <array>
 #include <set>
 
+#include "common/cluster_time.h"
 #include "common/units.h"
 #include "pageserver/remote/generation_series.h"
 #include "pageserver/remote/history.h"
@@ -230,7 +231,7 @@ StatusOr<proto::Manifest> write_tombstone(ObjectStore& objects, const ShardKey& 
 
 }  // namespace
 
-int64_t get_creation_cutoff_time_us() { return get_unix_time_us() - kMaxCreationDuration.count(); }
+int64_t get_creation_cutoff_time_us() { return get_cluster_time_us() - kMaxCreationDuration.count(); }
 
 Status register_family_member(ObjectStore& objects, TimelineId family, const ShardKey& member) {
   return objects.put(get_member_key(family, member), "");
@@ -243,7 +244,7 @@ StatusOr<std::set<ShardKey>> list_family_members(ObjectStore& objects, TimelineI
 StatusOr<StoredManifest> join_family(ObjectStore& objects, TimelineId family, const ShardKey& member) {
   proto::Manifest manifest;
   manifest.set_family(family.value);
-  manifest.set_creation_time_us(get_unix_time_us());
+  manifest.set_creation_time_us(get_cluster_time_us());
   auto stored = write_manifest(objects, to_string(member), manifest, std::nullopt);
   if (absl::IsFailedPrecondition(stored.status())) stored = read_manifest(objects, to_string(member));
   if (stored.ok() && stored->manifest.is_creation_aborted())

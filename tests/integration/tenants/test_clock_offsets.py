@@ -2,17 +2,24 @@
 
 import json
 import time
+import tomllib
+from concurrent.futures import ThreadPoolExecutor
+from datetime import datetime, timezone
 
 import pytest
 
-from support.clocks import restart_with_clock_offset
+from support.clocks import restart_with_adjustable_clock, restart_with_clock_offset
+from support.holding_relay import HoldingRelay
 from support.items import create_item_tenant, insert_item, list_items, run_sql
+from support.namespaces import needs_namespaces
+from support.page_store import get_timeline, list_objects
 from support.waiting import wait_until
 
 AGENT_IDS = ("agent-1", "agent-2")
 # The timeout of a probe bounds the error with which a controller corrects its clock.
 MAX_PROBE_SECONDS = 2
-MONTH_SECONDS = 30 * 24 * 3600
+DAY_SECONDS = 24 * 3600
+MONTH_SECONDS = 30 * DAY_SECONDS
 
 
 def test_swap_beside_a_pageserver_whose_clock_is_ahead(new_cluster):
@@ -27,6 +34,68 @@ def test_swap_beside_a_pageserver_whose_clock_is_ahead(new_cluster):
 
     cluster.run("tenant", "restore", "main", "--at", restore_time)
     assert cluster.query("TABLE item") == [(1,), (2,)]
+
+
+@needs_namespaces
+@pytest.mark.parametrize("offset_seconds", [DAY_SECONDS, -DAY_SECONDS])
+@pytest.mark.parametrize("is_wrong_at_start", [True, False])
+def test_primarys_clock_changes_no_restore_point(cluster, offset_seconds, is_wrong_at_start):
+    offset = restart_with_adjustable_clock(cluster, "agent-2", offset_seconds if is_wrong_at_start else 0)
+    url = create_item_tenant(cluster, "shop", "--set=max_prepared_transactions=2")
+    cluster.run("tenant", "swap", "shop", "--agent", "agent-2")
+    offset.value = offset_seconds
+    with cluster.connect("shop") as connection:
+        primary_seconds = connection.execute("SELECT extract(epoch FROM now())::float8").fetchone()[0]
+        assert abs(primary_seconds - time.time() - offset_seconds) < 600
+        connection.execute("INSERT INTO item VALUES (1)")
+        connection.execute("BEGIN; INSERT INTO item VALUES (-1); ROLLBACK")
+        for item, command in ((2, "COMMIT"), (-2, "ROLLBACK")):
+            connection.execute(f"BEGIN; INSERT INTO item VALUES ({item}); PREPARE TRANSACTION 'first'")
+            connection.execute(f"{command} PREPARED 'first'")
+    time_during_offset = datetime.now(timezone.utc).isoformat()
+    time.sleep(MAX_PROBE_SECONDS)
+    insert_item(url, 3)
+    offset.value = 0
+    time_after_offset = insert_item(url, 4)
+    run_sql(url, "DELETE FROM item")
+
+    for name, restore_time, expected_items in (
+        ("during", time_during_offset, [1, 2]),
+        ("after", time_after_offset, [1, 2, 3, 4]),
+    ):
+        cluster.run("tenant", "branch", "shop", name, "--at", restore_time)
+        assert list_items(cluster.get_url(name)) == expected_items
+
+
+@needs_namespaces
+def test_deletion_on_a_pageserver_whose_clock_is_ahead_aborts_no_branch(new_cluster):
+    cluster = new_cluster
+    cluster.start("--pageservers=1")
+    cluster.query("CREATE TABLE item AS SELECT 1 AS id")
+    cluster.run("tenant", "branch", "main", "sibling", "--no-start")
+    sibling_prefix = f"{get_timeline(cluster, 'sibling')}/shard-0-1/manifest"
+    blob_address = tomllib.loads((cluster.directory / "nodes/blob-1.toml").read_text())["s3_listen"]
+    host, port = blob_address.split(":")
+
+    def has_attempted_deletion():
+        return "is being created" in cluster.read_log("controller-1") or not list_objects(cluster, sibling_prefix)
+
+    # A new shard registers in its family after it has written its CREATING manifest.
+    with ThreadPoolExecutor(1) as executor, HoldingRelay(f"host={host} port={port}", r"^PUT \S+-member ") as relay:
+        settings_path = cluster.directory / "nodes/pageserver-1.toml"
+        settings_path.write_text(
+            settings_path.read_text().replace(f"https://{blob_address}", f"http://{relay.address}")
+        )
+        offset = restart_with_adjustable_clock(cluster, "pageserver-1", 0)
+        creation = executor.submit(cluster.run, "tenant", "branch", "main", "trial", "--no-start")
+        relay.wait_until_holding()
+        offset.value = DAY_SECONDS
+        cluster.run("tenant", "delete", "sibling", "--purge")
+        wait_until(has_attempted_deletion, "the deletion of the sibling's objects")
+        relay.release()
+
+        creation.result()
+        assert list_items(cluster.get_url("trial")) == [1]
 
 
 def list_names(cluster):
