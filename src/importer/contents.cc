@@ -71,13 +71,16 @@ constexpr std::string_view kComparedTablesQuery = R"(
     AND id IN (SELECT format('%I.%I', schemaname, tablename)::regclass FROM pg_publication_tables WHERE pubname = $2)
   ORDER BY (SELECT relpages FROM pg_class WHERE oid = id) DESC, id)";
 
-/// Returns a query for the source, whose result is a statement that reproduces its sequence values. An
+/// Returns queries for the source. The result of each is a statement that reproduces the values of up to 100
+/// sequences: a query locks all of its sequences, and the planner's memory is quadratic in their number. An
 /// unreadable sequence is an obstacle, unless an extension keeps it out of dumps.
 constexpr std::string_view kSequenceQuery = R"(
   SELECT format($$SELECT 'DO ' || quote_literal('BEGIN ' || array_to_string(ARRAY[%s]::text[], ' ') || ' END')$$,
     string_agg(format($$(SELECT format('PERFORM setval(%%L, %%s, %%L);', %L, last_value, is_called) FROM %1$s)$$,
                       oid::regclass), ', '))
-  FROM pg_class WHERE relkind = 'S' AND relpersistence <> 't' AND has_table_privilege(oid, 'SELECT') AND {})";
+  FROM (SELECT oid, (row_number() OVER () - 1) / 100 AS batch_number FROM pg_class
+        WHERE relkind = 'S' AND relpersistence <> 't' AND has_table_privilege(oid, 'SELECT') AND {}) AS numbered
+  GROUP BY batch_number)";
 
 /// Returns the next rows after the token $1 as an array, and their last token.
 constexpr const char* kTokenBatchQuery = R"(
@@ -211,10 +214,17 @@ StatusOr<std::vector<ContentDigest>> list_compared_tables(const ImportStream& st
 }
 
 Status copy_sequences(const ImportStream& stream, std::string_view condition) {
-  ASSIGN_OR_RETURN(const std::string query,
-                   run_query(stream.source_database, fmt::format(kSequenceQuery, condition)));
-  ASSIGN_OR_RETURN(const std::string statement, run_query(stream.source_database, query));
-  return add_context(run_query(stream.tenant_url, statement).status(), "cannot copy the sequences");
+  ASSIGN_OR_RETURN(const auto queries,
+                   list_values(stream.source_database, fmt::format(kSequenceQuery, condition)));
+  if (queries.empty()) return OkStatus();
+  ASSIGN_OR_RETURN(const Session source, stream.source_database.open_session());
+  ASSIGN_OR_RETURN(const Session subscriber, open_session(stream.tenant_url));
+  for (const std::string& query : queries) {
+    ASSIGN_OR_RETURN(const std::string statement, run_query(source.get(), query));
+    RETURN_IF_ERROR(
+        add_context(run_statement(subscriber.get(), statement).status(), "cannot copy the sequences"));
+  }
+  return OkStatus();
 }
 
 StatusOr<bool> has_token_table(const SourceDatabase& source_database) {
