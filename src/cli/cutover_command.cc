@@ -1,3 +1,5 @@
+#include <fmt/ranges.h>
+
 #include <thread>
 
 #include "cli/commands.h"
@@ -168,8 +170,66 @@ Status run_in_write_block(const WriteBlock& block, std::string_view database_nam
                                  : fmt::format("{} is still blocked ({})", database_name, undo_status));
 }
 
+/// Fails if the tenant has another database, unless that is a built-in one without user data.
+Status check_no_other_databases(const SourceDatabase& tenant_database, const std::string& tenant_name) {
+  constexpr std::string_view kNamesQuery =
+      "SELECT quote_ident(datname) FROM pg_database WHERE datname <> current_database() AND {}";
+  constexpr std::string_view kIsBuiltIn = "datname IN ('postgres', 'template0', 'template1')";
+  ASSIGN_OR_RETURN(auto names,
+                   list_values(tenant_database, fmt::format(kNamesQuery, fmt::format("NOT {}", kIsBuiltIn))));
+  ASSIGN_OR_RETURN(
+      const auto built_in_names,
+      list_values(tenant_database, fmt::format(kNamesQuery, fmt::format("datallowconn AND {}", kIsBuiltIn))));
+  for (const std::string& name : built_in_names) {
+    ASSIGN_OR_RETURN(const std::string has_data,
+                     run_query(make_database_url(tenant_database.get_url(), tenant_name, name),
+                               fmt::format(R"(
+      SELECT EXISTS (TABLE pg_largeobject_metadata) OR EXISTS (
+        SELECT FROM pg_class WHERE oid >= 16384 AND relkind IN ('r', 'm', 'S') AND relpersistence <> 't' AND {}
+          AND relnamespace::regnamespace::text <> 'baton_agent'))",
+                                           kIsNoExtensionMember)));
+    if (has_data == "t") names.push_back(name);
+  }
+  if (names.empty()) return OkStatus();
+  return make_error(
+      StatusCode::kFailedPrecondition,
+      "no subscription copies these databases of the tenant: {}. Move them with pg_dump, and drop "
+      "them in the tenant, or only the objects of a built-in one",
+      fmt::join(names, ", "));
+}
+
+/// Fails unless the role of --from has the privileges that copy_state_back needs in the source.
+Status check_return_privileges(const ImportStream& import_stream) {
+  ASSIGN_OR_RETURN(const std::string view_names,
+                   read_populated_views(SourceDatabase(import_stream.tenant_url)));
+  ASSIGN_OR_RETURN(const auto privileges, list_values(import_stream.source_database,
+                                                      fmt::format(R"(
+    SELECT DISTINCT privilege FROM (
+        SELECT oid, relkind, relowner, relnamespace FROM pg_class
+        WHERE oid >= 16384 AND relpersistence <> 't' AND CASE relkind
+          WHEN 'm' THEN relispopulated OR oid::regclass::text = ANY ($1::text[]) ELSE relkind IN ('r', 'S') AND {} END
+      ) AS relation, LATERAL (VALUES
+        (format('USAGE on schema %s', relnamespace::regnamespace), has_schema_privilege(relnamespace, 'USAGE')),
+        (format('SELECT on %s', oid::regclass), relkind = 'S' OR has_table_privilege(oid, 'SELECT')),
+        (format('UPDATE on %s', oid::regclass), relkind <> 'S' OR has_table_privilege(oid, 'UPDATE')),
+        (format('the right to refresh %s', oid::regclass), relkind <> 'm' OR CASE
+           WHEN current_setting('server_version_num')::int >= 170000 THEN has_table_privilege(oid, 'MAINTAIN')
+           ELSE pg_has_role(relowner, 'USAGE') END),
+        (format('to bypass the row-level security of %s', oid::regclass), NOT row_security_active(oid))
+      ) AS requirement(privilege, is_granted)
+    WHERE NOT is_granted ORDER BY privilege)",
+                                                                  kIsNoExtensionMember),
+                                                      {view_names}));
+  if (privileges.empty()) return OkStatus();
+  return make_error(
+      StatusCode::kFailedPrecondition,
+      "for --back, the role of --from needs {}. Grant that in both databases, or use a superuser",
+      fmt::join(privileges, ", "));
+}
+
 /// Here and in the next function, `stream` leads from the tenant to its former source.
-Status check_all_data_is_published(const ImportStream& stream) {
+Status check_all_data_is_published(const ImportStream& stream, const std::string& tenant_name) {
+  RETURN_IF_ERROR(check_no_other_databases(stream.source_database, tenant_name));
   ASSIGN_OR_RETURN(const std::string tables, stream.list_unpublished_tables());
   if (!tables.empty()) {
     return make_error(StatusCode::kFailedPrecondition,
@@ -189,12 +249,12 @@ Status check_all_data_is_published(const ImportStream& stream) {
 
 Status copy_state_back(const ImportStream& import_stream, const ImportStream& stream, const WriteBlock& block,
                        SchemaComparison& comparison, const RoleMap& role_map, const SourceSettings& settings,
-                       Duration timeout) {
+                       const std::string& tenant_name, Duration timeout) {
   const TimePoint deadline = Clock::now() + timeout;
   RETURN_IF_ERROR(block.begin(deadline));
   RETURN_IF_ERROR(check_no_subscriptions(stream.source_database));
   ASSIGN_OR_RETURN(const ChangeMonitor monitor, ChangeMonitor::create(stream, timeout));
-  RETURN_IF_ERROR(check_all_data_is_published(stream));
+  RETURN_IF_ERROR(check_all_data_is_published(stream, tenant_name));
   RETURN_IF_ERROR(comparison.compare_objects(/*accepts_default_owner=*/true));
   RETURN_IF_ERROR(stream.wait_for_commits(deadline));
   RETURN_IF_ERROR(copy_sequences(stream, kIsNoExtensionMember));
@@ -228,8 +288,9 @@ Status complete_source(const ImportStream& import_stream, const ImportStream& st
   RETURN_IF_ERROR(run_interruptibly([&] {
     const ReverseStream reverse(import_stream);
     RETURN_IF_ERROR(reverse.allow_table_copies());
-    RETURN_IF_ERROR(check_all_data_is_published(stream));
+    RETURN_IF_ERROR(check_all_data_is_published(stream, options.name));
     RETURN_IF_ERROR(comparison.compare_objects(/*accepts_default_owner=*/true));
+    RETURN_IF_ERROR(check_return_privileges(import_stream));
     RETURN_IF_ERROR(reverse.wait_for_table_copies(Clock::now() + timeout));
     return stream.wait_until_current(Clock::now() + timeout);
   }));
@@ -237,7 +298,8 @@ Status complete_source(const ImportStream& import_stream, const ImportStream& st
                    SourceSettings::read(stream.source_database, stream.tenant_url));
   RETURN_IF_ERROR(block.prepare());
   return run_in_write_block(block, "the tenant", stream, [&] {
-    return copy_state_back(import_stream, stream, block, comparison, role_map, tenant_settings, timeout);
+    return copy_state_back(import_stream, stream, block, comparison, role_map, tenant_settings, options.name,
+                           timeout);
   });
 }
 
@@ -305,6 +367,7 @@ Status cut_over(ClusterClient& cluster, const CutoverOptions& options) {
   // The import has accepted a missing locale.
   RETURN_IF_ERROR(settings.check_availability(/*ignores_locale=*/true));
   RETURN_IF_ERROR(settings.check_indexes(tenant_url));
+  if (options.keeps_source_current) RETURN_IF_ERROR(check_return_privileges(stream));
   if (!options.is_check_only) RETURN_IF_ERROR(check_no_subscriptions(stream.source_database));
   RETURN_IF_ERROR(stream.wait_until_current(Clock::now() + timeout));
   // A comparison during the write block does not wait for open transactions, and covers the last changes.

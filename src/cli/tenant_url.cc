@@ -46,4 +46,9 @@ StatusOr<std::string> make_import_url(ClusterClient& cluster, const proto::Tenan
   return url;
 }
 
+std::string make_database_url(const std::string& import_url, const std::string& tenant_name,
+                              const std::string& database_name) {
+  return fmt::format("{}%20-c%20baton.tenant%3D{}&dbname={}", import_url, tenant_name, database_name);
+}
+
 }  // namespace baton::cli

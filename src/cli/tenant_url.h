@@ -18,4 +18,8 @@ StatusOr<std::string> make_tenant_url(ClusterClient& cluster, const proto::Tenan
 /// whose statements are not recorded.
 StatusOr<std::string> make_import_url(ClusterClient& cluster, const proto::TenantRecord& tenant);
 
+/// Returns the result of make_import_url for another database, whose name must need no percent-encoding.
+std::string make_database_url(const std::string& import_url, const std::string& tenant_name,
+                              const std::string& database_name);
+
 }  // namespace baton::cli

@@ -2,6 +2,7 @@
 
 import psycopg
 import pytest
+from psycopg.conninfo import make_conninfo
 
 from support.cluster import REPOSITORY
 from support.imports import start_source
@@ -210,3 +211,54 @@ def test_reverse_role_passes_a_login_trigger_with_an_unqualified_name(shared_clu
         execute_on(depot.get_tenant_url(), "INSERT INTO parcel VALUES (1)")
 
         wait_until(lambda: execute_on(depot.url, "TABLE parcel") == [(1,)], "the reverse subscription")
+
+
+def test_return_refuses_data_in_other_databases(shared_cluster):
+    with start_source(shared_cluster) as depot:
+        execute_on(depot.url, "CREATE TABLE parcel (id int PRIMARY KEY)")
+        depot.run("import", "--follow")
+        depot.cut_over_and_reopen_source()
+        url = depot.get_tenant_url()
+        built_in_url = make_conninfo(url, dbname="postgres", options="-c baton.tenant=depot")
+        execute_on(url, 'CREATE DATABASE "old parcels"')
+        execute_on(built_in_url, "CREATE TABLE invoice AS SELECT 1 AS id")
+
+        message = depot.get_refusal("cutover", "--back")
+        assert 'databases of the tenant: "old parcels", postgres.' in message and "stopping writes" not in message
+
+        execute_on(url, 'DROP DATABASE "old parcels"')
+        execute_on(built_in_url, "DROP TABLE invoice")
+        assert "the source has all data" in depot.run("cutover", "--back")
+
+
+@pytest.mark.parametrize("option", ["--reverse", "--back"])
+def test_missing_privileges_are_named_before_writes_stop(shared_cluster, option):
+    schema = """
+        CREATE ROLE reporter; CREATE SEQUENCE ticket; CREATE MATERIALIZED VIEW total AS SELECT 1 AS id;
+        ALTER SEQUENCE ticket OWNER TO reporter; ALTER MATERIALIZED VIEW total OWNER TO reporter;
+        GRANT SELECT ON ticket, total TO postgres;
+        CREATE TABLE parcel (id int PRIMARY KEY); ALTER TABLE parcel OWNER TO postgres"""
+    with start_source(shared_cluster, is_superuser=False) as depot:
+
+        def change_privileges(command, preposition):
+            for url, role in ((depot.superuser_url, "postgres"), (depot.get_tenant_url(), "app")):
+                for privilege in ("UPDATE ON ticket", "MAINTAIN ON total"):
+                    execute_on(url, f"{command} {privilege} {preposition} {role}")
+
+        execute_on(depot.superuser_url, schema)
+        depot.run("import", "--follow", "--map-role=postgres=app")
+        if option == "--back":
+            change_privileges("GRANT", "TO")
+            depot.cut_over_and_reopen_source()
+            change_privileges("REVOKE", "FROM")
+
+        message = depot.get_refusal("cutover", option)
+        assert "UPDATE on public.ticket" in message and "the right to refresh public.total" in message
+        assert "stopping writes" not in message
+
+        change_privileges("GRANT", "TO")
+        if option == "--reverse":
+            depot.cut_over_and_reopen_source()
+        execute_on(depot.get_tenant_url(), "SELECT setval('ticket', 7)")
+        depot.run("cutover", "--back")
+        assert execute_on(depot.url, "SELECT last_value FROM ticket") == [(7,)]

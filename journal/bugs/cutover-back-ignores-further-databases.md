@@ -1,0 +1,16 @@
+# `cutover --back` ignored the other databases of the tenant
+
+**Found by** an independent tester (a model) of clients and connectors.
+
+**Symptom.** It printed "the source has all data" although only the tenant had a database that was created after the cutover.
+
+**Cause.** Its checks inspected only the database with the name of the tenant.
+
+**Fix.** It refuses any other database, and tables, sequences, materialized views or large objects in `postgres` and `template1`, as it refuses unpublished
+tables. It checks before and after it closes the tenant. The other databases stay open, so a write to them after the second check is not noticed.
+
+**Failed attempts.** The first version counted the table of the agent in `postgres` as user data.
+
+**Cost.** Four more connections to the tenant.
+
+**Test.** `test_return_refuses_data_in_other_databases` in `tests/integration/tenants/test_return_to_source.py`. It failed without the fix.
