@@ -55,6 +55,8 @@ bool is_physical_command(const Node* command) {
 
 void check_command(const Node* command) {
   complete_slot_drop();
+  // It reports the flush position. See flush_before_decoding.
+  if (IsA(command, IdentifySystemCmd)) XLogFlush(get_latest_commit_lsn().value);
   if (!is_physical_command(command)) return;
   ereport(ERROR, errcode(ERRCODE_FEATURE_NOT_SUPPORTED),
           errmsg("Baton does not support physical replication"),

@@ -273,3 +273,20 @@ def test_query_on_replication_connection_waits_for_a_quorum(cluster):
         assert not select.select([connection.fileno()], [], [], 1)[0]
         cluster.start_node("keeper-1")
         assert connection.pgconn.get_result().get_value(0, 0) == b"7"
+
+
+def test_identify_system_reports_a_position_after_each_acknowledged_commit(shared_cluster):
+    url = create_logical_tenant(shared_cluster, "identified")
+    with (
+        psycopg.connect(url, autocommit=True) as writer,
+        psycopg.connect(url, autocommit=True, replication="database") as consumer,
+    ):
+        writer.execute("CREATE TABLE parcel (id int)")
+        row_lsns, reported_lsns = [], []
+        deadline = time.monotonic() + 10
+        while len(row_lsns) < 5000 and time.monotonic() < deadline:
+            row_lsns.append(get_value(writer, "INSERT INTO parcel VALUES (1) RETURNING pg_current_wal_insert_lsn()"))
+            reported_lsns.append(consumer.pgconn.exec_(b"IDENTIFY_SYSTEM").get_value(0, 2).decode())
+
+        query = "SELECT * FROM unnest(%s::pg_lsn[], %s::pg_lsn[]) AS lsn(written, reported) WHERE reported <= written"
+        assert writer.execute(query, (row_lsns, reported_lsns)).fetchall() == []
