@@ -1,6 +1,7 @@
 #include "compute/log/builtin_calls.h"
 
 #include <bitset>
+#include <tuple>
 #include <vector>
 
 #include "compute/postgres_api.h"
@@ -15,14 +16,19 @@ namespace baton::compute {
 namespace {
 
 std::bitset<FirstGenbkiObjectId> watched_functions;
-std::vector<std::pair<Oid, BuiltinCallback>> callbacks;
+std::vector<std::tuple<Oid, CallbackTime, BuiltinCallback>> callbacks;
+
+void run_callbacks(FunctionCallInfo call, CallbackTime current_time) {
+  for (const auto& [function_id, time, callback] : callbacks) {
+    if (function_id == call->flinfo->fn_oid && time == current_time) callback(call);
+  }
+}
 
 Datum call_watched_function(FunctionCallInfo call) {
-  const Oid called_id = call->flinfo->fn_oid;
-  for (const auto& [function_id, callback] : callbacks) {
-    if (function_id == called_id) callback(call);
-  }
-  return fmgr_builtins[fmgr_builtin_oid_index[called_id]].func(call);
+  run_callbacks(call, CallbackTime::kBeforeCall);
+  const Datum result = fmgr_builtins[fmgr_builtin_oid_index[call->flinfo->fn_oid]].func(call);
+  run_callbacks(call, CallbackTime::kAfterCall);
+  return result;
 }
 
 void redirect_watched_function(FmgrInfo* function) {
@@ -31,11 +37,12 @@ void redirect_watched_function(FmgrInfo* function) {
 
 }  // namespace
 
-void watch_builtin_calls(std::initializer_list<uint32_t> function_ids, BuiltinCallback callback) {
+void watch_builtin_calls(std::initializer_list<uint32_t> function_ids, BuiltinCallback callback,
+                         CallbackTime time) {
   builtin_lookup_hook = redirect_watched_function;
   for (const Oid function_id : function_ids) {
     watched_functions.set(function_id);
-    callbacks.emplace_back(function_id, callback);
+    callbacks.emplace_back(function_id, time, callback);
   }
 }
 

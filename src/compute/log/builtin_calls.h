@@ -12,7 +12,10 @@ namespace baton::compute {
 
 using BuiltinCallback = void (*)(FunctionCallInfoBaseData* call);
 
-/// Makes `callback` run before each call of these built-in functions. Call it from _PG_init.
-void watch_builtin_calls(std::initializer_list<uint32_t> function_ids, BuiltinCallback callback);
+enum class CallbackTime : uint8_t { kBeforeCall, kAfterCall };
+
+/// Makes `callback` run at each call of these built-in functions. Call it from _PG_init.
+void watch_builtin_calls(std::initializer_list<uint32_t> function_ids, BuiltinCallback callback,
+                         CallbackTime time = CallbackTime::kBeforeCall);
 
 }  // namespace baton::compute

@@ -14,6 +14,7 @@
 #include "compute/session/outdated_definitions.h"
 #include "compute/session/pinned_sessions.h"
 #include "compute/session/plan_sharing.h"
+#include "compute/session/reported_process_ids.h"
 #include "compute/session/sequence_values.h"
 #include "compute/session/session_registry.h"
 #include "compute/session/settings.h"
@@ -184,6 +185,7 @@ void init_session_state() {
   init_listen_channels();
   init_backend_resources();
   init_pinned_sessions();
+  init_reported_process_ids();
 }
 
 void init_pooled_backend(uint32_t role_oid, uint32_t database_oid) {

@@ -1,11 +1,14 @@
 """Names and ids that PostgreSQL derives from the backend are those of the session."""
 
 import contextlib
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
 from support.computes import crash_primary
+from support.pgbench_tables import execute_on
 from support.protocol_client import ProtocolClient
+from support.waiting import wait_until
 
 
 @pytest.fixture
@@ -33,6 +36,27 @@ def test_pgrowlocks_reports_the_process_id_of_the_session(connect):
     locker.query("BEGIN; SELECT FROM item FOR UPDATE")
 
     assert observer.query("SELECT pids[1] FROM pgrowlocks('item')") == [(str(locker.pgconn.backend_pid),)]
+
+
+def test_slots_and_index_builds_report_the_process_id_of_the_session(shared_cluster):
+    shared_cluster.create_tenant("feed", settings={"wal_level": "logical", "shared_buffers": "16MB"})
+    url = shared_cluster.get_url("feed", admin=True)
+    execute_on(url, "CREATE TABLE parcel (id int)")
+    execute_on(url, "SELECT pg_create_logical_replication_slot('idle', 'test_decoding')")
+    with ThreadPoolExecutor() as executor, contextlib.closing(ProtocolClient(url)) as holder:
+        holder.query("SELECT pg_create_logical_replication_slot('held', 'test_decoding', true)")
+        holder.query("BEGIN; INSERT INTO parcel VALUES (1)")
+        index_build = executor.submit(execute_on, url, "CREATE INDEX CONCURRENTLY ON parcel (id)")
+        locker_query = "SELECT current_locker_pid FROM pg_stat_progress_create_index WHERE current_locker_pid <> 0"
+        wait_until(lambda: execute_on(url, locker_query), "the index build's wait")
+
+        expected_pid = holder.pgconn.backend_pid
+        assert execute_on(url, locker_query) == [(expected_pid,)]
+        slot_query = "SELECT slot_name, active_pid FROM pg_replication_slots ORDER BY slot_name"
+        assert execute_on(url, slot_query) == [("held", expected_pid), ("idle", None)]
+        holder.query("COMMIT")
+        index_build.result()
+    shared_cluster.run("tenant", "delete", "feed", "--purge")
 
 
 @pytest.mark.parametrize("query", ["SELECT pg_my_temp_schema()", "SELECT current_schemas(true)"])
