@@ -21,6 +21,7 @@
 #include "importer/obstacles.h"
 #include "importer/roles.h"
 #include "importer/settings.h"
+#include "importer/statistics.h"
 #include "importer/stream.h"
 #include "importer/text_formats.h"
 #include "importer/views.h"
@@ -132,7 +133,7 @@ Status run_with_progress(const std::string& program, const std::string& url, boo
 
 /// `url` ends with its parameter `options`.
 Status recreate_database(const std::string& url, const std::string& name, const std::string& locale_clauses) {
-  const std::string maintenance_url = url + "%20-c%20baton.tenant%3D" + name + "&dbname=postgres";
+  const std::string maintenance_url = make_database_url(url, name, "postgres");
   RETURN_IF_ERROR(run_query(maintenance_url, fmt::format("DROP DATABASE \"{}\" (FORCE)", name)).status());
   const Status status =
       run_query(maintenance_url, fmt::format("CREATE DATABASE \"{}\" OID {} OWNER {} TEMPLATE template0 {}",
@@ -278,6 +279,8 @@ StatusOr<RoleScripts> prepare_tenant(const ImportStream& stream, const std::stri
   ASSIGN_OR_RETURN(const SourceSettings settings, SourceSettings::read(source_database, url));
   for (const std::string& description : settings.list_limitations())
     fmt::print(stderr, "note: {}\n", description);
+  ASSIGN_OR_RETURN(const SessionDefaults defaults, read_session_defaults(source_database, url));
+  for (const std::string& description : defaults.limitations) fmt::print(stderr, "note: {}\n", description);
   obstacles.add_error(settings.check_availability(options.ignores_locale));
   if (options.follows_source) obstacles.add_error(stream.check_connection());
   ASSIGN_OR_RETURN(const std::string locale_clauses, run_query(source_database, kLocaleQuery));
@@ -376,7 +379,7 @@ Status copy_database(const ImportStream& stream, const proto::TenantRecord& tena
   RETURN_IF_ERROR(check_generated_columns(url, generated_digests));
   RETURN_IF_ERROR(refresh_materialized_views(url, settings, view_names));
   fmt::print(stderr, "analyzing\n");
-  RETURN_IF_ERROR(run_query(url, "ANALYZE").status());
+  RETURN_IF_ERROR(analyze_tables(url, settings));
   for (const std::string& script : role_scripts.after_restore)
     RETURN_IF_ERROR(add_context(run_query(url, script).status(), "cannot copy privileges and settings"));
   RETURN_IF_ERROR(store_source_settings(stream, settings, tenant, options.follows_source));
@@ -410,10 +413,16 @@ Status copy_server_settings(ClusterClient& cluster, const ImportStream& stream,
   ASSIGN_OR_RETURN(const SourceSettings settings,
                    SourceSettings::read(stream.source_database, stream.tenant_url));
   std::map<std::string, std::string> values = settings.list_server_values();
-  std::erase_if(values, [&](const auto& entry) { return has_setting(tenant, entry.first); });
+  ASSIGN_OR_RETURN(SessionDefaults defaults,
+                   read_session_defaults(stream.source_database, stream.tenant_url));
+  for (auto* entries : {&values, &defaults.values})
+    std::erase_if(*entries, [&](const auto& entry) { return has_setting(tenant, entry.first); });
   // store_source_settings gives the database each value that the tenant's sessions still lack.
   if (!values.empty()) update_tenant(cluster, tenant, {{"settings", values}}).IgnoreError();
-  return OkStatus();
+  if (defaults.values.empty()) return OkStatus();
+  const Json options = {{"settings", defaults.values}};
+  return add_context(update_tenant(cluster, tenant, options),
+                     "cannot copy the settings of the source's server, so pass other values with --set");
 }
 
 StatusOr<proto::TenantRecord> create_tenant(ClusterClient& cluster, const SourceDatabase& source_database,

@@ -44,6 +44,20 @@ constexpr const char* kSourceValueQuery = R"(
     source IN ('database', 'global')
   FROM (SELECT) AS one_row LEFT JOIN pg_settings ON lower(name) = $1::text)";
 
+/// Returns parameters that affect the application's sessions and jobs, but no value that the copy computes:
+/// the name, the value unless it is the built-in default or the database's, and whether the role hides the
+/// server's value. The session has changed some of them, so `source` is of no use.
+constexpr const char* kSessionDefaultsQuery = R"(
+  SELECT name, CASE WHEN reset_val <> boot_val AND is_of_database IS NOT TRUE THEN reset_val END,
+    is_of_database IS NOT TRUE AND (is_of_role OR reset_val ISNULL AND NOT pg_has_role('pg_read_all_settings', 'USAGE'))
+  FROM unnest('{search_path, default_transaction_isolation, default_transaction_deferrable, cron.timezone}'::text[]) AS name
+    LEFT JOIN pg_settings USING (name), LATERAL (
+      SELECT bool_or(setrole = 0), bool_or(setrole = r.oid)
+      FROM pg_db_role_setting JOIN pg_database d ON setdatabase IN (0, d.oid), pg_roles r, unnest(setconfig) AS entry
+      WHERE rolname = session_user AND datname = current_database() AND lower(split_part(entry, '=', 1)) = name
+    ) AS stored(is_of_database, is_of_role)
+  WHERE name !~ '^cron[.]' OR EXISTS (SELECT FROM pg_extension WHERE extname = 'pg_cron'))";
+
 constexpr std::array kRoleDefaultParameters = {"timezone", "datestyle", "intervalstyle",
                                                "default_text_search_config"};
 
@@ -248,6 +262,35 @@ StatusOr<SourceSettings> SourceSettings::read(const SourceDatabase& source_datab
       result.settings_.push_back(std::move(setting));
   }
   return result;
+}
+
+StatusOr<SessionDefaults> read_session_defaults(const SourceDatabase& source_database,
+                                                const std::string& tenant_url) {
+  ASSIGN_OR_RETURN(const Session source, source_database.open_session());
+  ASSIGN_OR_RETURN(const Session tenant, open_session(tenant_url));
+  ASSIGN_OR_RETURN(const QueryResult rows, run_statement(source.get(), kSessionDefaultsQuery));
+  const std::set<std::string> client_names = list_client_parameters(source.get());
+  SessionDefaults defaults;
+  for (int row = 0; row < PQntuples(rows.get()); ++row) {
+    const std::string name = PQgetvalue(rows.get(), row, 0);
+    if (*PQgetvalue(rows.get(), row, 2) == 't' || client_names.contains(name)) {
+      defaults.limitations.push_back(fmt::format(
+          "a session of --from does not show the source server's {}: if that sets it, use tenant set", name));
+      continue;
+    }
+    if (PQgetisnull(rows.get(), row, 1) == 1) continue;
+    const std::string value = PQgetvalue(rows.get(), row, 1);
+    bool is_available = true;
+    if (name == "cron.timezone") {
+      ASSIGN_OR_RETURN(is_available, accepts_value(tenant.get(), "timezone", value));
+    }
+    if (is_available) {
+      defaults.values[name] = value;
+    } else {
+      defaults.limitations.push_back(fmt::format("the tenant lacks the source's {}={}", name, value));
+    }
+  }
+  return defaults;
 }
 
 std::vector<SourceSettings::Setting> SourceSettings::list_differences() const {

@@ -12,6 +12,18 @@ namespace baton::importer {
 /// Keeps PGTZ and PGDATESTYLE, which describe the command's machine, out of its sessions.
 void unset_client_settings();
 
+/// The source server's parameters that affect the application's sessions and jobs, such as search_path. The
+/// sessions of an import do not use them.
+struct SessionDefaults {
+  /// By parameter name, without the built-in defaults.
+  std::map<std::string, std::string> values;
+  /// Describes each parameter that may be missing from `values`.
+  std::vector<std::string> limitations;
+};
+
+StatusOr<SessionDefaults> read_session_defaults(const SourceDatabase& source_database,
+                                                const std::string& tenant_url);
+
 /// The source's values of the parameters that an expression's result can depend on.
 ///
 /// Invariant: the tenant computes generated columns, indexes and materialized views with these values, and

@@ -291,3 +291,53 @@ def test_tenant_set_changes_a_setting_of_the_source_server(shared_cluster):
 
         shared_cluster.run("tenant", "set", "depot", "timezone=Asia/Tokyo")
         wait_until(lambda: execute_on(url, "SHOW timezone") == [("Asia/Tokyo",)], "the new time zone")
+
+
+def test_statistics_use_the_settings_of_the_source_and_fail_no_import(shared_cluster):
+    schema = """
+        CREATE FUNCTION parse_date(text) RETURNS date IMMUTABLE LANGUAGE plpgsql AS 'BEGIN RETURN $1::date; END';
+        CREATE TABLE ratio AS SELECT 0 AS divisor; CREATE STATISTICS ON (1 / divisor) FROM ratio;
+        CREATE TABLE parcel AS SELECT '31/01/2026' AS sent_on; CREATE INDEX parcel_date ON parcel (parse_date(sent_on));
+        CREATE TABLE tour (year int) PARTITION BY LIST (year); CREATE TABLE new_tour PARTITION OF tour DEFAULT;
+        CREATE TABLE scan (year int) PARTITION BY LIST (year); CREATE TABLE new_scan PARTITION OF scan DEFAULT;
+        INSERT INTO tour VALUES (2026); INSERT INTO scan VALUES (2026);
+        CREATE EXTENSION postgres_fdw; CREATE SERVER archive FOREIGN DATA WRAPPER postgres_fdw;
+        CREATE FOREIGN TABLE old_scan PARTITION OF scan FOR VALUES IN (2020) SERVER archive"""
+    with start_source(shared_cluster) as depot:
+        execute_on(depot.url, "ALTER DATABASE depot SET DateStyle = 'ISO, DMY'")
+        execute_on(depot.url, schema)
+        message = depot.run("import")
+
+        assert message.count("cannot analyze") == 1 and "cannot analyze public.ratio: division by zero" in message
+        query = "SELECT array_agg(tablename ORDER BY tablename) FROM pg_stats WHERE schemaname = 'public'"
+        expected_names = ["new_scan", "new_tour", "parcel", "parcel_date", "tour"]
+        assert execute_on(depot.get_tenant_url(), query) == [(expected_names,)]
+
+
+def test_sessions_and_jobs_get_the_defaults_of_the_source_server(shared_cluster):
+    build_extensions()
+    defaults = {
+        "search_path": "depot,public",
+        "default_transaction_isolation": "serializable",
+        "cron.timezone": "Asia/Tokyo",
+    }
+    cron_settings = {"shared_preload_libraries": "pg_cron", "cron.database_name": "depot"}
+    with start_source(shared_cluster, **defaults, **cron_settings) as depot:
+        execute_on(depot.url, "CREATE EXTENSION pg_cron; CREATE SCHEMA depot; CREATE TABLE price (id int PRIMARY KEY)")
+        depot.run("import", "--follow")
+        execute_on(depot.url, "INSERT INTO price VALUES (1)")
+        depot.run("cutover")
+
+        url = depot.get_tenant_url()
+        assert {name: execute_on(url, f"SHOW {name}")[0][0] for name in defaults} == defaults
+        assert execute_on(url, "TABLE price") == [(1,)]
+
+
+def test_import_names_a_server_default_that_its_role_hides(shared_cluster):
+    with start_source(shared_cluster, search_path="depot", default_transaction_isolation="serializable") as depot:
+        execute_on(depot.url, "ALTER ROLE postgres SET search_path = public")
+        message = depot.run("import", "--set=default_transaction_isolation=repeatable read")
+
+        assert "does not show the source server's search_path" in message
+        query = "SELECT current_setting('search_path'), current_setting('transaction_isolation')"
+        assert execute_on(shared_cluster.get_url("depot"), query) == [('"$user", public', "repeatable read")]
