@@ -10,10 +10,11 @@
 repays that if the swap is abandoned. Until its deadline, the drain does not pause meanwhile.
 
 **Failed attempt.** At first the credit also went to a listener's running request. An independent tester (a model) showed that a drain then pushed a large result into
-the proxy, which ended the session at its limit. `test_drain_does_not_make_the_proxy_buffer_a_listeners_result` failed on that version.
+the proxy, which ended the session at its limit. `test_drain_does_not_make_the_proxy_buffer_a_listeners_result` failed on that version. The same tester showed that a credit
+of 256 MiB exceeded that limit in an abandoned drain, and that counting a backlog for 500 ms after each grant kept a drain from pausing a sender of large batches. The backend now
+reports the end of its backlog; `test_large_batches_of_notifications_do_not_delay_a_swap_until_its_timeout` failed before that.
 
-**Cost.** A proxy buffers up to 256 MiB more per tenant and swap, within its limit of 200 MB per session. Such a swap takes 0.5 s longer, and up to its drain timeout
-if the proxy does not read.
+**Cost.** A proxy buffers up to 160 MiB more per tenant and swap. Such a swap takes up to its drain timeout longer if the proxy does not read.
 
 **Still open.** Listeners are disconnected beyond those limits, which protect a shared proxy. They also are if their proxy is frozen while more notifications
 are sent than the link's sockets hold: the rest and the `Handover` behind it end with the old primary. Six listeners survived freezes of 1 to 15 s with no or single

@@ -65,6 +65,7 @@ bool wait_for_credit(SessionSlot& session) {
   const auto has_credit = [&] { return session.sent_bytes < session.send_limit_bytes; };
   if (has_credit()) return true;
   publish_events(Urgency::kImmediate);
+  session.has_output_backlog = true;
   session.is_awaiting_credit = true;
   wait_until([&] { return has_credit() || session.is_closed || session.is_terminated; },
              WAIT_EVENT_CLIENT_WRITE, ProcessClientWriteInterrupt);
@@ -292,7 +293,11 @@ std::optional<std::string_view> get_retained_reply() {
 }
 
 void wait_for_client(absl::FunctionRef<bool()> is_ready) {
-  wait_until(is_ready, WAIT_EVENT_CLIENT_READ, ProcessClientReadInterrupt);
+  wait_until(is_ready, WAIT_EVENT_CLIENT_READ, [](bool is_blocked) {
+    ProcessClientReadInterrupt(is_blocked);
+    if (claimed_session != nullptr)
+      claimed_session->has_output_backlog.store(false, std::memory_order_relaxed);
+  });
 }
 
 ssize_t read_client_bytes(void* buffer, size_t size_bytes) {

@@ -26,10 +26,8 @@ using session::Pin;
 using namespace std::string_view_literals;
 
 constexpr Duration kDefaultBackendTimeout = 30s;
-/// The limit of Session::extra_credit_bytes, for all sessions together.
-constexpr uint64_t kMaxExtraCreditBytes = 256 * kMiB;
-/// A listener that has not used up its extra credit within this time has no backlog.
-constexpr Duration kExtraCreditTimeout = 500ms;
+/// The limit of Session::extra_credit_bytes, for all sessions together. A proxy ends a session at 200 MiB.
+constexpr uint64_t kMaxExtraCreditBytes = 160 * kMiB;
 constexpr std::string_view kIdleReadyForQuery = "Z\0\0\0\5I"sv;
 
 std::string make_error_response(std::string_view severity, std::string_view sqlstate,
@@ -219,7 +217,7 @@ SessionTable::Session* SessionTable::create_session(Origin origin, const link::M
   slot.reported_transaction_mode = 0;
   slot.task = is_login ? SessionTask::kReadLogin : SessionTask::kOpen;
   slot.is_in_request = slot.has_input_backlog = slot.is_closed = slot.is_terminated = false;
-  slot.is_awaiting_credit = false;
+  slot.is_awaiting_credit = slot.has_output_backlog = false;
   slot.read_slot_mask = slot.pipelined_input_bytes = 0;
   slot.lost_request_number = kNoRequest;
   slot.send_limit_bytes = link::kWindowBytes;
@@ -547,16 +545,15 @@ bool SessionTable::extend_listener_windows() {
         session->origin.connection == nullptr)
       continue;
     SessionSlot& slot = shared_state.sessions[session->index];
-    has_backlog |= now_ < session->extra_credit_time + kExtraCreditTimeout;
     // The output of a request is its result, which may be of any size.
-    if (!slot.is_awaiting_credit || slot.is_in_request || total_bytes >= kMaxExtraCreditBytes) continue;
+    if (!slot.has_output_backlog || slot.is_in_request || total_bytes >= kMaxExtraCreditBytes) continue;
     has_backlog = true;
+    if (!slot.is_awaiting_credit) continue;
     // The output must not accumulate in this process, where it would delay the link's Handover.
     if (session->origin.connection->get_pending_output_bytes() > link::kWindowBytes) continue;
     slot.is_awaiting_credit = false;
     slot.send_limit_bytes += link::kWindowBytes;
     session->extra_credit_bytes += link::kWindowBytes;
-    session->extra_credit_time = now_;
     total_bytes += link::kWindowBytes;
     BackendTable::request_wakeup(session->backend_index.value());
   }

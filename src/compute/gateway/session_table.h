@@ -88,10 +88,8 @@ class SessionTable final : Scheduler::Host {
     size_t backlog_offset = 0;
     /// Negative while the ring receives the body of the task, which the window does not cover.
     int64_t owed_credit_bytes = 0;
-    /// What extend_listener_windows has granted and the proxy's credit has not yet repaid, and when it last
-    /// did.
+    /// What extend_listener_windows has granted and the proxy's credit has not yet repaid.
     uint64_t extra_credit_bytes = 0;
-    TimePoint extra_credit_time{};
     /// Set while the gateway discards the rest of a request that it has answered with an error.
     std::optional<RequestSkipper> canceled_request;
   };

@@ -74,6 +74,8 @@ struct alignas(kCacheLineBytes) SessionSlot {
   std::atomic<uint64_t> canceled_input_bytes;
   /// The backend sets it while it waits at `send_limit_bytes`, and either process resets it.
   std::atomic<bool> is_awaiting_credit;
+  /// The backend has waited at `send_limit_bytes` since it last had nothing to do.
+  std::atomic<bool> has_output_backlog;
   /// The replies with kSlotResultKey. The backend increments it, and the gateway decrements it.
   std::atomic<uint64_t> unacknowledged_reply_count;
   /// By the index of a replication slot, whose mutex protects the element: its creation_count, if its

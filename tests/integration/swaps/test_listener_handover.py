@@ -1,6 +1,7 @@
 """A listener that stays connected through a planned swap has every committed notification."""
 
 import contextlib
+import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 
@@ -156,3 +157,31 @@ def test_drain_does_not_make_the_proxy_buffer_a_listeners_result(cluster):
             time.sleep(8)  # The duration of the client's stall, in which the 260 MB would exceed the proxy's limit.
             assert sum(1 for _ in copy) == row_count
         drain.result()
+
+
+def test_large_batches_of_notifications_do_not_delay_a_swap_until_its_timeout(cluster):
+    def exchange_batches():
+        notifications = listener.notifies()
+        while not is_done.is_set():
+            sender.execute("SELECT count(pg_notify('job', id || repeat('x', 7000))) FROM generate_series(1, 1500) id")
+            has_committed.set()
+            time.sleep(0.2)  # The listener's delay.
+            for _ in range(1500):
+                next(notifications)
+
+    def is_swap_prompt():
+        has_committed.clear()
+        assert has_committed.wait(60)
+        start_time = time.monotonic()
+        cluster.swap()
+        return time.monotonic() - start_time < DRAIN_TIMEOUT_SECONDS - 1
+
+    is_done, has_committed = threading.Event(), threading.Event()
+    with cluster.connect() as sender, cluster.connect() as listener, ThreadPoolExecutor() as pool:
+        listener.execute("LISTEN job")
+        exchange = pool.submit(exchange_batches)
+        try:
+            wait_until(lambda: all(is_swap_prompt() for _ in range(4)), "four prompt swaps in a row", timeout=45)
+        finally:
+            is_done.set()
+        exchange.result()
