@@ -1,12 +1,11 @@
 #pragma once
 
-// Lets the ordinary role that has created a bundled extension dump and restore it. PostgreSQL refuses several
-// statements of such a dump. None of them gets an effect that the role could not have with other statements.
+// Lets the ordinary role that has created PostGIS restore its dump, which repeats grants that the role
+// already has. PostgreSQL refuses them as circular.
 
 namespace baton::compute {
 
-/// Call it from _PG_init before any other installation of ProcessUtility_hook, because it can replace
-/// PostgreSQL's execution of a statement.
+/// Call it from _PG_init.
 void init_extension_dumps();
 
 }  // namespace baton::compute

@@ -30,9 +30,6 @@ constexpr Grant kGrants[] = {
     {"pg_cron", "USAGE ON SCHEMA cron"},
     // These refuse to give a job to another role.
     {"pg_cron", "EXECUTE ON ALL FUNCTIONS IN SCHEMA cron"},
-    // For the restore of a dump. Row-level security admits only the role's own rows.
-    {"pg_cron", "INSERT ON cron.job, cron.job_run_details"},
-    {"pg_cron", "UPDATE ON SEQUENCE cron.jobid_seq, cron.runid_seq"},
     {"postgis", "INSERT, UPDATE, DELETE ON spatial_ref_sys"},
     {"postgis_topology", "INSERT, UPDATE, DELETE ON topology.topology, topology.layer"},
     {"postgis_topology", "USAGE, SELECT, UPDATE ON SEQUENCE topology.topology_id_seq"}};
@@ -55,7 +52,7 @@ void grant_privileges(const Grant& grant) {
   for (const auto& [name, value] :
        {std::pair("event_triggers", "off"), std::pair("search_path", quote_identifier(schema))})
     set_config_option(name, value, PGC_SUSET, PGC_S_SESSION, GUC_ACTION_SAVE, true, 0, false);
-  // pg_cron writes its tables as the extension's owner, and whoever owns them can run jobs as any role.
+  // pg_cron writes its tables as the extension's owner, and whoever can write them can run jobs as any role.
   if (strcmp(grant.extension, "pg_cron") == 0)
     AlterObjectOwner_internal(ExtensionRelationId, find_extension(grant), BOOTSTRAP_SUPERUSERID);
   SPI_connect();

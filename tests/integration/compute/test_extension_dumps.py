@@ -1,19 +1,19 @@
-"""The role that has created a bundled extension dumps and restores it through the tenant's URL."""
+"""The role that has created PostGIS can dump and restore it. That of pg_cron cannot write its tables or sequences."""
 
 import psycopg
 import pytest
 
-from support.cluster import run_program
+from support.dumps import copy_through_dump
 from support.extensions import build_extensions
 from support.pgbench_tables import execute_on
 
 
 @pytest.fixture
 def create_tenant(shared_cluster):
-    """Returns a function that creates a tenant for an extension and returns its URL. No job runs in it."""
+    """Returns a function that creates a tenant for an extension and returns its URL."""
 
     def create_named_tenant(name, extension):
-        settings = {"shared_buffers": "16MB"} | ({"cron.launch_active_jobs": "off"} if extension == "pg_cron" else {})
+        settings = {"shared_buffers": "16MB"}
         shared_cluster.create_tenant(name, "--extension", extension, settings=settings)
         names.append(name)
         return shared_cluster.get_url(name)
@@ -23,11 +23,6 @@ def create_tenant(shared_cluster):
     yield create_named_tenant
     for name in names:
         shared_cluster.run("tenant", "delete", name, "--purge")
-
-
-def copy_through_dump(source_url, target_url, dump_path):
-    run_program("pg_dump", "--format=custom", "--file", dump_path, "--dbname", source_url)
-    run_program("pg_restore", "--single-transaction", "--dbname", target_url, dump_path)
 
 
 def test_dump_restores_postgis(create_tenant, tmp_path):
@@ -46,36 +41,32 @@ def test_dump_restores_postgis(create_tenant, tmp_path):
     assert execute_on(target_url, "SELECT topology.CreateTopology('rivers')") == [(2,)]
 
 
-def test_dump_restores_the_jobs_of_its_role(create_tenant, tmp_path):
-    source_url, target_url = create_tenant("source", "pg_cron"), create_tenant("target", "pg_cron")
-    execute_on(source_url, "CREATE EXTENSION pg_cron; SELECT cron.schedule('report', '@daily', 'SELECT 1')")
-    execute_on(source_url, "INSERT INTO cron.job_run_details (jobid, username) VALUES (1, 'app')")
-
-    copy_through_dump(source_url, target_url, tmp_path / "dump")
-
-    for query in ("TABLE cron.job", "TABLE cron.job_run_details"):
-        assert len(execute_on(target_url, query)) == 1 and execute_on(target_url, query) == execute_on(
-            source_url, query
-        )
-    assert execute_on(target_url, "SELECT cron.schedule('@daily', 'SELECT 2')") == [(2,)]
-
-
-def test_role_neither_dumps_nor_restores_the_job_of_another(shared_cluster, create_tenant):
+@pytest.mark.parametrize("role_attribute", ["NOBYPASSRLS", "BYPASSRLS"])
+def test_role_cannot_insert_a_job_of_the_superuser(shared_cluster, create_tenant, role_attribute):
+    """An import with --map-role gives BYPASSRLS to the role that replaces the source's superuser."""
     url = create_tenant("jobs", "pg_cron")
+    execute_on(shared_cluster.get_url("jobs", admin=True), f"ALTER ROLE app {role_attribute}")
+    target = "cron.job (jobid, schedule, command, nodeport, username)"
     with psycopg.connect(url, autocommit=True) as connection:
-        connection.execute("CREATE EXTENSION pg_cron")
-        with pytest.raises(psycopg.errors.InsufficientPrivilege, match="violates row-level security"):
-            connection.execute("INSERT INTO cron.job VALUES (7, '@daily', 'SELECT', '', 0, 'jobs', 'postgres')")
-        with pytest.raises(psycopg.errors.InsufficientPrivilege, match="must be owner"):
-            connection.execute("COMMENT ON EXTENSION pg_cron IS 'changed'")
+        connection.execute("CREATE EXTENSION pg_cron; SELECT cron.schedule('@yearly', 'SELECT')")
+        for statement in (
+            f"INSERT INTO {target} VALUES (7, '1 seconds', 'ALTER ROLE app SUPERUSER', 0, 'postgres')",
+            "UPDATE cron.job SET username = 'postgres'",
+            "INSERT INTO cron.job_run_details (runid, jobid, username) VALUES (1, 1, 'app')",
+        ):
+            with pytest.raises(psycopg.errors.InsufficientPrivilege, match="permission denied for table"):
+                connection.execute(statement)
         connection.execute("SET row_security = off")
-        with pytest.raises(psycopg.errors.InsufficientPrivilege, match="violates row-level security"):
-            with connection.cursor().copy(
-                "COPY cron.job (jobid, schedule, command, nodeport, username) FROM STDIN"
-            ) as copy:
-                copy.write_row((7, "@daily", "SELECT", 0, "app"))
-                copy.write_row((8, "@daily", "SELECT", 0, "postgres"))
-    assert shared_cluster.query("TABLE cron.job", name="jobs", admin=True) == []
+        with pytest.raises(psycopg.errors.InsufficientPrivilege):
+            with connection.cursor().copy(f"COPY {target} FROM STDIN") as copy:
+                copy.write_row((7, "1 seconds", "ALTER ROLE app SUPERUSER", 0, "postgres"))
+    assert shared_cluster.query("SELECT username FROM cron.job", name="jobs", admin=True) == [("app",)]
 
-    shared_cluster.query("SELECT cron.schedule('@daily', 'SELECT')", name="jobs", admin=True)
-    assert "row-level security" in run_program("pg_dump", "--dbname", url, check=False).stderr
+
+def test_role_cannot_reset_the_sequences_of_pg_cron(create_tenant):
+    """All roles share them, and a duplicate runid stops the launcher."""
+    url = create_tenant("jobs", "pg_cron")
+    execute_on(url, "CREATE EXTENSION pg_cron")
+    for sequence_name in ("cron.runid_seq", "cron.jobid_seq"):
+        with pytest.raises(psycopg.errors.InsufficientPrivilege, match="permission denied for sequence"):
+            execute_on(url, f"SELECT setval('{sequence_name}', 1)")
