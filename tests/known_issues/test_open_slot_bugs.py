@@ -1,22 +1,18 @@
 """The open bugs of replication slots."""
 
-import pytest
-
-from support.known_issues import BugOccurred, expect_bug
+from support.known_issues import expect_bug, mark_open_bug
 
 
-@pytest.mark.xfail(raises=BugOccurred, run=False, reason="an open bug; --runxfail creates 400,000 files to show it")
-def test_catalog_that_many_transactions_have_changed_can_be_rewritten_behind_a_slot(cluster):
+@mark_open_bug()
+def test_catalog_can_be_rewritten_behind_an_inactive_slot(cluster):
     cluster.create_tenant("depot", settings={"wal_level": "logical", "shared_buffers": "128MB"})
+    columns = ", ".join(f"value_{index} int" for index in range(1000))
     with cluster.connect("depot", admin=True) as connection:
-        connection.execute("CREATE TABLE parcel ()")
         connection.execute("SELECT pg_create_logical_replication_slot('warehouse', 'pgoutput')")
-        connection.execute(
-            """DO $$ BEGIN FOR index IN 1..10100 LOOP
-                 BEGIN COMMENT ON TABLE parcel IS 'text'; EXCEPTION WHEN OTHERS THEN RAISE; END;
-               END LOOP; END $$"""
-        )
-        # Each rewrite adds one mapping file for each of those subtransactions.
+        for index in range(100):
+            connection.execute(f"CREATE TABLE item_{index} ({columns})")
+        connection.execute("VACUUM FULL pg_attribute")
+        # Each rewrite adds 3.6 MB of mappings.
         with expect_bug():
-            for _ in range(40):
-                connection.execute("VACUUM FULL pg_description")
+            for _ in range(11):
+                connection.execute("VACUUM FULL pg_attribute")

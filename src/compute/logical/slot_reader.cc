@@ -9,10 +9,6 @@
 
 #include "compute/postgres_api.h"
 
-extern "C" {
-#include "access/xlogreader.h"
-}
-
 namespace baton::compute {
 namespace {
 
@@ -57,7 +53,10 @@ size_t read_some_wal(char* output, Lsn lsn, size_t max_bytes) {
   return fetched_wal.copy(output, max_bytes, lsn - fetched_lsn);
 }
 
-void read_wal_page(char* output, uint64_t page_lsn, size_t size_bytes, uint64_t record_lsn) {
+}  // namespace
+
+void read_slot_wal(char* output, uint64_t page_lsn, size_t size_bytes, uint64_t record_lsn) {
+  unpack_mappings();
   size_t offset = 0;
   if (page_lsn < record_lsn) {
     offset = std::min(size_bytes, record_lsn - page_lsn);
@@ -66,37 +65,6 @@ void read_wal_page(char* output, uint64_t page_lsn, size_t size_bytes, uint64_t 
   }
   while (offset < size_bytes)
     offset += read_some_wal(output + offset, Lsn(page_lsn + offset), size_bytes - offset);
-}
-
-int read_inherited_page(XLogReaderState* /*reader*/, XLogRecPtr page_lsn, int /*min_bytes*/,
-                        XLogRecPtr record_lsn, char* output) {
-  if (page_lsn >= get_spec().start_lsn()) return -1;
-  const size_t size_bytes = std::min<size_t>(XLOG_BLCKSZ, get_spec().start_lsn() - page_lsn);
-  read_wal_page(output, page_lsn, size_bytes, record_lsn);
-  return static_cast<int>(size_bytes);
-}
-
-}  // namespace
-
-void read_slot_wal(char* output, uint64_t page_lsn, size_t size_bytes, uint64_t record_lsn) {
-  prepare_mappings_for_decoding();
-  read_wal_page(output, page_lsn, size_bytes, record_lsn);
-}
-
-void read_inherited_record(uint64_t record_lsn, absl::FunctionRef<void(std::string_view)> use_main_data) {
-  XLogReaderRoutine routine = {.page_read = read_inherited_page};
-  XLogReaderState* reader = XLogReaderAllocate(wal_segment_size, nullptr, &routine, nullptr);
-  if (reader == nullptr)
-    ereport(ERROR, errcode(ERRCODE_OUT_OF_MEMORY), errmsg("out of memory for a WAL reader"));
-  XLogBeginRead(reader, record_lsn);
-  char* error = nullptr;
-  if (XLogReadRecord(reader, &error) == nullptr) {
-    ereport(ERROR, errcode(ERRCODE_DATA_CORRUPTED),
-            errmsg("cannot read the WAL record at %X/%X: %s", LSN_FORMAT_ARGS(record_lsn),
-                   error != nullptr ? error : "it ends after the start of this term"));
-  }
-  use_main_data({XLogRecGetData(reader), XLogRecGetDataLen(reader)});
-  XLogReaderFree(reader);
 }
 
 }  // namespace baton::compute

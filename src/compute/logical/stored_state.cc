@@ -6,7 +6,6 @@
 #include "common/checksum.h"
 #include "common/file.h"
 #include "common/units.h"
-#include "compute/logical/slot_reader.h"
 #include "compute/spec.h"
 #include "wal/record/byte_reader.h"
 #include "wal/replication_files.h"
@@ -27,29 +26,10 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr const char* kMappingDirectory = "pg_logical/mappings";
-/// Page servers keep the mappings in memory, so further ones are stored as a MappingReference. An entry has
-/// 36 bytes and describes one catalog row.
-constexpr uint64_t kMaxInlineMappingBytes = 32 * kMiB;
-/// Each reference still takes memory.
-constexpr uint64_t kMaxMappingCount = 400'000;
-/// For each inherited MappingReference, it has the mapping's name, a zero byte and the reference.
-constexpr const char* kMappingReferencesFile = "baton_mapping_references";
+/// Page servers keep the mappings in memory. An entry has 36 bytes and describes one catalog row.
+constexpr uint64_t kMaxMappingBytes = 32 * kMiB;
 /// REPLICATION_STATE_MAGIC of PostgreSQL's origin.c.
 constexpr uint32_t kOriginCheckpointMagic = 0x1257DADE;
-
-/// Replaces a mapping's content. Release 0.2.0 fails to decode with it, because it is shorter than an entry.
-struct MappingReference {
-  /// The start of a record with kMappingHeader, which follows every position from which a slot needs it.
-  uint64_t record_lsn;
-  uint64_t size_bytes;
-};
-constexpr wal::BatonRecordHeader kMappingHeader = {.type = 0x50414D42,  // "BMAP"
-                                                   .flags = wal::BatonRecordHeader::kIgnorable};
-
-struct MappingTotals {
-  uint64_t file_count = 0;
-  uint64_t size_bytes = 0;
-};
 
 shmem_startup_hook_type previous_startup_hook = nullptr;
 
@@ -73,34 +53,18 @@ XLogRecPtr log_file(std::string_view prefix, std::string_view name, std::string_
   return XLogInsert(RM_XLOG_ID, XLOG_NOOP);
 }
 
-MappingReference log_mapping_content(std::string_view content) {
-  // The zeros keep the content from being read as the footer of a request record.
-  std::string data = fmt::format("{}{}{}", view_bytes(kMappingHeader), content, std::string(32, '\0'));
-  XLogBeginInsert();
-  XLogRegisterData(data.data(), data.size());
-  XLogInsert(RM_XLOG_ID, XLOG_NOOP);
-  return {ProcLastRecPtr, content.size()};
-}
-
-MappingTotals measure_mappings() {
-  MappingTotals totals;
+uint64_t measure_mapping_bytes() {
+  uint64_t total_bytes = 0;
   std::error_code error;
   for (fs::directory_iterator entry(kMappingDirectory, error), end; entry != end; entry.increment(error)) {
     const uint64_t size_bytes = entry->file_size(error);
-    if (error) continue;
-    ++totals.file_count;
-    totals.size_bytes += size_bytes + entry->path().native().size();
+    if (!error) total_bytes += size_bytes + entry->path().native().size();
   }
-  return totals;
+  return total_bytes;
 }
 
 Status write_file(const fs::path& path, std::string_view content) {
   return write_file_atomically(path, content, Durability::kUnsynced);
-}
-
-Status write_without_truncation(const fs::path& path, std::string_view content) {
-  ASSIGN_OR_RETURN(const FileDescriptor file, open_file(path, O_WRONLY | O_CREAT));
-  return write_at(file.get(), content, 0);
 }
 
 Status restore_slot(std::string_view name, std::string_view content) {
@@ -114,61 +78,17 @@ Status restore_slot(std::string_view name, std::string_view content) {
   return write_file(get_snapshot_path(header.restart_lsn), reader.get_remaining());
 }
 
-/// Concurrent callers write equal bytes and truncate nothing, so they need no lock. The file of a reference
-/// stays empty until resolve_mapping_references.
+/// Concurrent callers write equal bytes and truncate nothing, so they need no lock.
 Status write_packed_mappings() {
   const StatusOr<std::string> content = read_file(wal::kPackedMappingsFile);
   if (absl::IsNotFound(content.status())) return OkStatus();
   RETURN_IF_ERROR(content.status());
-  std::string references;
   for (wal::ByteReader reader(*content); !reader.get_remaining().empty();) {
-    const std::string_view name = reader.read_terminated_string();
-    const std::string_view mapping = reader.read_bytes(reader.read_value<uint32_t>());
-    const bool is_reference = mapping.size() == sizeof(MappingReference);
-    if (is_reference) references += fmt::format("{}{}{}", name, '\0', mapping);
-    RETURN_IF_ERROR(
-        write_without_truncation(fs::path(kMappingDirectory) / name, is_reference ? "" : mapping));
+    const fs::path path = fs::path(kMappingDirectory) / reader.read_terminated_string();
+    ASSIGN_OR_RETURN(const FileDescriptor mapping, open_file(path, O_WRONLY | O_CREAT));
+    RETURN_IF_ERROR(write_at(mapping.get(), reader.read_bytes(reader.read_value<uint32_t>()), 0));
   }
-  if (!references.empty()) RETURN_IF_ERROR(write_without_truncation(kMappingReferencesFile, references));
   return remove_tree(wal::kPackedMappingsFile);
-}
-
-/// Fills the inherited mappings whose content is in the WAL at or after `restart_lsn`. Decoding from there
-/// needs no other, and the WAL before it may be deleted.
-void resolve_mapping_references(XLogRecPtr restart_lsn) {
-  // An error skips destructors.
-  static std::string references;
-  run_or_raise("cannot read the references to rewrite mappings", [] {
-    StatusOr<std::string> content = read_file(kMappingReferencesFile);
-    references = content.value_or("");
-    return absl::IsNotFound(content.status()) ? OkStatus() : content.status();
-  });
-  for (wal::ByteReader reader(references); !reader.get_remaining().empty();) {
-    const std::string_view name = reader.read_terminated_string();
-    const auto reference = reader.read_value<MappingReference>();
-    std::error_code error;
-    if (reference.record_lsn < restart_lsn ||
-        fs::file_size(fs::path(kMappingDirectory) / name, error) == reference.size_bytes || error)
-      continue;
-    read_inherited_record(reference.record_lsn, [&](std::string_view data) {
-      run_or_raise("cannot restore a rewrite mapping", [&] {
-        if (!data.starts_with(view_bytes(kMappingHeader)) ||
-            data.size() < sizeof(kMappingHeader) + reference.size_bytes)
-          return make_error(StatusCode::kDataLoss, "the record at {} is not the content of {}",
-                            Lsn(reference.record_lsn), name);
-        return write_without_truncation(fs::path(kMappingDirectory) / name,
-                                        data.substr(sizeof(kMappingHeader), reference.size_bytes));
-      });
-    });
-  }
-  std::string().swap(references);
-}
-
-/// Creates the files of the mappings that this term has inherited, unless a process has done so.
-void unpack_mappings() {
-  static bool is_unpacked = false;
-  if (!is_unpacked) run_or_raise("cannot restore the rewrite mappings", write_packed_mappings);
-  is_unpacked = true;
 }
 
 Status restore_files() {
@@ -240,35 +160,25 @@ void save_all_slots() {
   CheckPointReplicationSlots(/*is_shutdown=*/false);
 }
 
-void prepare_mappings_for_decoding() {
-  unpack_mappings();
-  static XLogRecPtr resolved_lsn = PG_UINT64_MAX;
-  const XLogRecPtr restart_lsn =
-      MyReplicationSlot == nullptr ? InvalidXLogRecPtr : MyReplicationSlot->data.restart_lsn;
-  if (XLogRecPtrIsInvalid(restart_lsn) || restart_lsn >= resolved_lsn) return;
-  resolve_mapping_references(restart_lsn);
-  resolved_lsn = restart_lsn;
+void unpack_mappings() {
+  static bool is_unpacked = false;
+  if (!is_unpacked) run_or_raise("cannot restore the rewrite mappings", write_packed_mappings);
+  is_unpacked = true;
 }
 
 void save_mapping(const char* path) {
   unpack_mappings();
   // A rewrite writes all its files before it completes the first.
   static TransactionId measured_xid = InvalidTransactionId;
-  static MappingTotals totals;
-  if (measured_xid != GetCurrentTransactionId()) totals = measure_mappings();
-  measured_xid = GetCurrentTransactionId();
-  if (totals.file_count > kMaxMappingCount) {
-    ereport(
-        ERROR, errcode(ERRCODE_PROGRAM_LIMIT_EXCEEDED),
-        errmsg("replication slots would need more than " UINT64_FORMAT " rewrite mappings", kMaxMappingCount),
-        errhint("Rewrite this catalog after the slots have caught up."));
+  if (measured_xid != GetCurrentTransactionId() && measure_mapping_bytes() > kMaxMappingBytes) {
+    ereport(ERROR, errcode(ERRCODE_PROGRAM_LIMIT_EXCEEDED),
+            errmsg("replication slots would need more than " UINT64_FORMAT " bytes of rewrite mappings",
+                   kMaxMappingBytes),
+            errhint("Rewrite this catalog after the slots have caught up."));
   }
+  measured_xid = GetCurrentTransactionId();
   run_or_raise("cannot save a rewrite mapping", [&]() -> Status {
-    ASSIGN_OR_RETURN(std::string content, read_file(path));
-    if (totals.size_bytes > kMaxInlineMappingBytes) {
-      const MappingReference reference = log_mapping_content(content);
-      content = view_bytes(reference);
-    }
+    ASSIGN_OR_RETURN(const std::string content, read_file(path));
     log_file(wal::kMappingFilePrefix, fs::path(path).filename().native(), content);
     return OkStatus();
   });

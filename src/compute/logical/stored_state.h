@@ -18,8 +18,8 @@ void remove_slot(const char* name);
 /// Saves the current position of every slot.
 void save_all_slots();
 
-/// Creates the inherited mappings that MyReplicationSlot needs, unless a process has done so.
-void prepare_mappings_for_decoding();
+/// Creates the files of the mappings that this term has inherited, unless a process has done so.
+void unpack_mappings();
 void save_mapping(const char* path);
 void remove_mapping(const char* name);
 
