@@ -6,8 +6,11 @@
 
 **Cause.** A clean stop copies unlogged relations into the WAL, exempt from the quota. The keepers dropped the rest of the copy, and the successor replaced the stalled primary.
 
-**Fix.** Before it drains a session, the agent asks the keepers for their space. It refuses the stop if uploads fail or a backlog throttles writers, and no quorum has room for the relations in use, without its reserve.
+**Fix.** Before it drains a session, the agent asks the keepers for their space. If no quorum has room for the relations in use, without its reserve, it refuses the stop once an upload has failed or no keeper can read from the bucket within 2 s.
 While uploads work, they free space during the copy. A forced swap and an agent's stop still try.
+
+**Failed attempt.** At first a backlog that throttled writers stood for an outage. An independent tester (a model) showed that this missed an outage without a backlog, and that
+a neighbor at its own quota made swaps fail. `test_planned_swap_is_refused_in_an_outage_that_no_upload_has_noticed` failed on that version.
 
 **Cost.** One request to each keeper before such a stop, which takes 1 s beside a frozen one. The check counts unchanged pages too, and drains and suspensions wait for the end of the outage.
 Keepers of 0.2.0 report no space.

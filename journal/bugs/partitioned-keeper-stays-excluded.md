@@ -12,6 +12,9 @@ have recorded it, end the exclusion with their incarnation: the first could be a
 **Failed attempt.** The first version postponed every new exclusion for 3 s after such a marker. The simulator found keepers that rebooted 2 s after a peer's death and waited.
 That delay now applies only while a log needs the peer.
 
+**Open regression.** An independent tester (a model) showed that the release also begins if A reaches only etcd and the bucket. If C and then B lose power, they then wait for A, which
+they did not before (`tests/known_issues/released-exclusion-blocks-rebooted-majority`). That needs one more fault than the fixed bug, so the fix stays. Untried: release only once a writer reports that it reaches A.
+
 **Cost.** Five reads of etcd per second and silent peer while a log lacks a quorum. In the simulator, writes resume within 6 s.
 
 **Tests.** `test_keeper_that_is_cut_off_from_its_peers_forms_a_quorum_after_one_dies` in `tests/integration/swaps/test_keeper_partition.py` failed without the fix. `PartitionedKeeperTest` covers the incarnation and a single marker.

@@ -18,8 +18,6 @@ namespace {
 using rpc::Access;
 using rpc::Responder;
 
-/// As in proto::LogPressure.
-constexpr float kThrottleQuotaUsage = 0.8F;
 constexpr Duration kMetricsInterval = 1s;
 constexpr Duration kCatalogPollInterval = 500ms;
 constexpr Duration kBucketCheckInterval = 5s;
@@ -185,14 +183,9 @@ class KeeperService : public node::Service {
         [this](const Responder& responder, proto::ListLogHealthRequest&& request, std::string_view) {
           responder.reply(list_log_health(*keeper_, TimelineId(request.timeline()), bucket_error_));
         });
-    node_->router->add_handler<proto::GetJournalSpaceRequest>(
-        [this](const Responder& responder, proto::GetJournalSpaceRequest&&, std::string_view) {
-          const Keeper::Statistics statistics = keeper_->get_statistics();
-          proto::JournalSpace space;
-          space.set_available_bytes(statistics.available_bytes);
-          space.set_are_uploads_stalled(statistics.has_upload_error ||
-                                        statistics.max_quota_usage >= kThrottleQuotaUsage);
-          responder.reply(space);
+    node_->router->add_async_handler<proto::GetJournalSpaceRequest>(
+        [this](const proto::GetJournalSpaceRequest& request) {
+          return measure_journal_space(request.checks_bucket());
         });
     node_->router->add_handler<proto::ListWarmLogsRequest>(
         [this](const Responder& responder, proto::ListWarmLogsRequest&& request, std::string_view) {
@@ -282,10 +275,26 @@ class KeeperService : public node::Service {
     while (true) {
       co_await sleep_for(bucket_error_.ok() ? kBucketCheckInterval : kBucketRetryInterval);
       if (bucket_error_.ok() && keeper_->get_statistics().unuploaded_bytes == 0) continue;
-      bucket_error_ = co_await run_blocking(bucket_thread_.get_executor(), [this] {
-        return read_bucket_record(*node_->object_store, options_.keeper_id).status();
-      });
+      co_await check_bucket();
     }
+  }
+
+  Task<> check_bucket() {
+    bucket_error_ = co_await run_blocking(bucket_thread_.get_executor(), [this] {
+      return read_bucket_record(*node_->object_store, options_.keeper_id).status();
+    });
+  }
+
+  Task<StatusOr<proto::JournalSpace>> measure_journal_space(bool checks_bucket) {
+    if (checks_bucket) {
+      co_await check_bucket();
+      CO_RETURN_IF_ERROR(bucket_error_);
+    }
+    const Keeper::Statistics statistics = keeper_->get_statistics();
+    proto::JournalSpace space;
+    space.set_available_bytes(statistics.available_bytes);
+    space.set_are_uploads_stalled(statistics.has_upload_error || !bucket_error_.ok());
+    co_return space;
   }
 
   Task<> run_ticks() {

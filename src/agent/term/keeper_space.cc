@@ -8,6 +8,22 @@ namespace baton::agent {
 namespace {
 
 constexpr Duration kRequestTimeout = 1s;
+constexpr Duration kBucketCheckTimeout = 2s;
+
+Task<std::vector<StatusOr<proto::JournalSpace>>> query_keepers(Context* context,
+                                                               std::vector<proto::NodeAddress> keepers,
+                                                               bool checks_bucket) {
+  proto::GetJournalSpaceRequest request;
+  request.set_checks_bucket(checks_bucket);
+  std::vector<Task<StatusOr<proto::JournalSpace>>> calls;
+  calls.reserve(keepers.size());
+  for (const proto::NodeAddress& keeper : keepers) {
+    calls.push_back(context->node.client->call<proto::JournalSpace>(
+        node::find_current_address(context->node, keeper), request,
+        checks_bucket ? kBucketCheckTimeout : kRequestTimeout));
+  }
+  co_return co_await await_all(std::move(calls));
+}
 
 }  // namespace
 
@@ -16,13 +32,7 @@ Task<Status> check_keeper_space(Context* context, TimelineId timeline, uint64_t 
   if (unlogged_bytes == 0 || view == nullptr) co_return OkStatus();
   const proto::Configuration configuration = view->get_configuration();
   const auto keepers = consensus::list_keepers(configuration);
-  std::vector<Task<StatusOr<proto::JournalSpace>>> calls;
-  calls.reserve(keepers.size());
-  for (const proto::NodeAddress& keeper : keepers) {
-    calls.push_back(context->node.client->call<proto::JournalSpace>(
-        node::find_current_address(context->node, keeper), proto::GetJournalSpaceRequest(), kRequestTimeout));
-  }
-  const auto replies = co_await await_all(std::move(calls));
+  const auto replies = co_await query_keepers(context, keepers, /*checks_bucket=*/false);
 
   bool are_uploads_stalled = false;
   std::set<std::string> sufficient_ids;
@@ -36,10 +46,15 @@ Task<Status> check_keeper_space(Context* context, TimelineId timeline, uint64_t 
       full_ids.push_back(keepers[index].id());
     }
   }
-  if (!are_uploads_stalled || full_ids.empty() ||
-      consensus::has_quorum(configuration,
-                            [&](const std::string& id) { return sufficient_ids.contains(id); }))
+  if (full_ids.empty() || consensus::has_quorum(configuration, [&](const std::string& id) {
+        return sufficient_ids.contains(id);
+      }))
     co_return OkStatus();
+  // An outage can precede the first failure of an upload.
+  if (!are_uploads_stalled) {
+    const auto checks = co_await query_keepers(context, keepers, /*checks_bucket=*/true);
+    if (std::ranges::any_of(checks, [](const auto& reply) { return reply.ok(); })) co_return OkStatus();
+  }
   co_return make_error(StatusCode::kDataLoss,
                        "the unlogged tables need {} MiB of WAL, for which {} have no space while uploads to "
                        "object storage are stalled",

@@ -99,3 +99,18 @@ def test_replacement_leaves_a_learner_whose_journal_is_full(new_cluster):
 
     wait_until(lambda: large_id in cluster.get_tenant()["keepers"], f"the member {large_id}")
     assert small_id not in cluster.get_tenant()["keepers"]
+
+
+def test_planned_swap_is_refused_in_an_outage_that_no_upload_has_noticed(new_cluster):
+    cluster = new_cluster
+    cluster.start(node_options={"keeper.disk_quota": "128MB", "keeper.upload_age": "1h"})
+    create_unlogged_tenant(cluster, "depot", row_count=150_000)
+    cluster.run("tenant", "flush", "depot")
+    cluster.run("blob", "fault", "--outage")
+    try:
+        result = cluster.run("tenant", "swap", "depot", check=False, timeout=60)
+    finally:
+        cluster.run("blob", "fault", "--clear")
+
+    assert "have no space while uploads" in result.stderr
+    assert cluster.query("SELECT count(*) FROM item", name="depot") == [(150_000,)]

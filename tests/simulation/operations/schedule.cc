@@ -31,7 +31,7 @@ class Schedule {
     world_.failure_percent = 1 + world_.draw_below(5);
     for (int step = 0; step < kStepCount; ++step) {
       if (world_.draw_percent(45)) submit_request();
-      if (world_.draw_percent(7)) send_request(draw_request(/*is_project_admin=*/true));
+      if (world_.draw_percent(7)) submit_request(/*is_project_admin=*/true);
       if (world_.draw_percent(15)) inject_fault();
       if (world_.draw_percent(5)) replace_token();
       if (world_.draw_below(kStepCount) == 0) freeze_controllers();
@@ -116,7 +116,7 @@ class Schedule {
     if (world_.draw_percent(15)) request.set_tenant_id(draw_element(seen_records_).id());
   }
 
-  Operation draw_request(bool is_project_admin = false) {
+  Operation draw_request(bool is_project_admin) {
     Operation operation;
     operation.set_id(world_.random() | 1);
     operation.set_tenant_name(draw_element(kNames));
@@ -144,10 +144,10 @@ class Schedule {
 
   /// Some requests repeat the idempotency key of the previous one, and some that of any earlier one.
   /// A request without a key has no request_hash, and its id is never sent again.
-  void submit_request() {
-    if (world_.draw_percent(30)) return send_request(draw_request());
+  void submit_request(bool is_project_admin = false) {
+    if (world_.draw_percent(30)) return send_request(draw_request(is_project_admin));
     if (requests_.empty() || world_.draw_percent(78))
-      requests_.emplace_back(draw_request()).set_request_hash("hash");
+      requests_.emplace_back(draw_request(is_project_admin)).set_request_hash("hash");
     if (world_.draw_percent(10)) send_request(draw_element(requests_));
     send_request(requests_.back());
   }
