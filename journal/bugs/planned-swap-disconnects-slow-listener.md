@@ -12,7 +12,8 @@ repays that if the swap is abandoned. Until its deadline, the drain does not pau
 **Failed attempt.** At first the credit also went to a listener's running request. An independent tester (a model) showed that a drain then pushed a large result into
 the proxy, which ended the session at its limit. `test_drain_does_not_make_the_proxy_buffer_a_listeners_result` failed on that version. The same tester showed that a credit
 of 256 MiB exceeded that limit in an abandoned drain, and that counting a backlog for 500 ms after each grant kept a drain from pausing a sender of large batches. The backend now
-reports the end of its backlog; `test_large_batches_of_notifications_do_not_delay_a_swap_until_its_timeout` failed before that.
+reports the end of its backlog; `test_large_batches_of_notifications_do_not_delay_a_swap_until_its_timeout` failed before that. Denying credit to every running request
+missed the notifications that follow a `COMMIT`, as another tester showed, so only the output of a portal gets none.
 
 **Cost.** A proxy buffers up to 160 MiB more per tenant and swap. Such a swap takes up to its drain timeout longer if the proxy does not read.
 

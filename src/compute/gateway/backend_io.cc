@@ -18,6 +18,7 @@ extern "C" {
 #include "libpq/libpq.h"
 #include "libpq/protocol.h"
 #include "mb/pg_wchar.h"
+#include "tcop/pquery.h"
 #include "tcop/tcopprot.h"
 }
 
@@ -65,7 +66,8 @@ bool wait_for_credit(SessionSlot& session) {
   const auto has_credit = [&] { return session.sent_bytes < session.send_limit_bytes; };
   if (has_credit()) return true;
   publish_events(Urgency::kImmediate);
-  session.has_output_backlog = true;
+  // The output of a portal is a result, which may be of any size.
+  session.has_output_backlog = ActivePortal == nullptr;
   session.is_awaiting_credit = true;
   wait_until([&] { return has_credit() || session.is_closed || session.is_terminated; },
              WAIT_EVENT_CLIENT_WRITE, ProcessClientWriteInterrupt);

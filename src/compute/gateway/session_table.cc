@@ -545,8 +545,7 @@ bool SessionTable::extend_listener_windows() {
         session->origin.connection == nullptr)
       continue;
     SessionSlot& slot = shared_state.sessions[session->index];
-    // The output of a request is its result, which may be of any size.
-    if (!slot.has_output_backlog || slot.is_in_request || total_bytes >= kMaxExtraCreditBytes) continue;
+    if (!slot.has_output_backlog || total_bytes >= kMaxExtraCreditBytes) continue;
     has_backlog = true;
     if (!slot.is_awaiting_credit) continue;
     // The output must not accumulate in this process, where it would delay the link's Handover.

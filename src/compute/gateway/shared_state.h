@@ -74,7 +74,8 @@ struct alignas(kCacheLineBytes) SessionSlot {
   std::atomic<uint64_t> canceled_input_bytes;
   /// The backend sets it while it waits at `send_limit_bytes`, and either process resets it.
   std::atomic<bool> is_awaiting_credit;
-  /// The backend has waited at `send_limit_bytes` since it last had nothing to do.
+  /// Since it last had nothing to do, the backend has waited at `send_limit_bytes`, most recently outside a
+  /// portal.
   std::atomic<bool> has_output_backlog;
   /// The replies with kSlotResultKey. The backend increments it, and the gateway decrements it.
   std::atomic<uint64_t> unacknowledged_reply_count;

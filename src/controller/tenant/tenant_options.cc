@@ -78,7 +78,7 @@ Status check_table_memory(Cluster& cluster, const proto::TenantRecord& tenant,
       size_bytes / kMiB, kMaxTableMemoryBytes / kMiB);
 }
 
-/// Settings that need more memory than before must fit every candidate, and any others one of them.
+/// The settings must fit a candidate, and each one that the previous settings have fitted.
 Status check_agent_memory(Cluster& cluster, const proto::TenantRecord& tenant,
                           const proto::TenantRecord& previous, uint64_t shared_memory_bytes) {
   // The default was chosen to fit the agents.
@@ -89,10 +89,13 @@ Status check_agent_memory(Cluster& cluster, const proto::TenantRecord& tenant,
     if (agent && agent->capacity_bytes() != 0 && shared_memory_bytes > agent->capacity_bytes())
       small_agents.push_back(agent);
   }
+  if (!small_agents.empty() && std::ssize(small_agents) < tenant.agents_size() &&
+      previous.settings().contains("shared_buffers")) {
+    const uint64_t previous_bytes = cluster.validator.validate_settings(previous, previous).value_or(0);
+    std::erase_if(small_agents,
+                  [&](const catalog::NodePtr& agent) { return agent->capacity_bytes() < previous_bytes; });
+  }
   if (small_agents.empty()) return OkStatus();
-  if (std::ssize(small_agents) < tenant.agents_size() && previous.settings().contains("shared_buffers") &&
-      shared_memory_bytes <= cluster.validator.validate_settings(previous, previous).value_or(0))
-    return OkStatus();
   return make_error(StatusCode::kInvalidArgument,
                     "shared_buffers={} needs {} MiB of shared memory, but {} has {} MiB for computes",
                     tenant.settings().at("shared_buffers"), shared_memory_bytes / kMiB,

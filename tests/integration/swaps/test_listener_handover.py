@@ -8,6 +8,7 @@ from concurrent.futures import ThreadPoolExecutor
 import psycopg
 import pytest
 
+from support.computes import wait_for_event
 from support.libpq_requests import has_result, read_idle_error, read_result, send_query
 from support.processes import freeze_tree, list_process_tree, resume_processes
 from support.rpc import stop_without_successor
@@ -143,6 +144,20 @@ def test_listener_with_unread_notifications_survives_a_swap(cluster):
     cluster.swap()
 
     check_notifications(cluster, listeners)
+
+
+def test_listener_whose_commit_is_followed_by_unread_notifications_survives_a_swap(cluster):
+    listener, job_ids = open_listener(cluster)
+    with contextlib.closing(listener), cluster.connect() as observer:
+        listener.execute("BEGIN; SELECT")
+        observer.execute("SELECT count(pg_notify('job', id || repeat(' ', 7000))) FROM generate_series(1, 4000) id")
+        send_query(listener, "COMMIT")
+        wait_for_event(observer, listener, "ClientWrite")
+
+        cluster.swap()
+
+        assert read_result(listener).command_status == b"COMMIT" and read_result(listener) is None
+        wait_until(lambda: listener.execute("SELECT") and len(job_ids) == 4000, "the last notification")
 
 
 def test_drain_does_not_make_the_proxy_buffer_a_listeners_result(cluster):

@@ -34,19 +34,25 @@ def test_small_agent_blocks_no_command_and_is_the_last_candidate(new_cluster, co
         wait_until(lambda: list_candidates(cluster, name)[2:] == ["agent-3"], f"the third candidate of {name}")
 
 
-def test_candidate_that_has_shrunk_refuses_only_more_memory(cluster):
+def test_settings_must_fit_the_candidates_that_fitted_before(cluster):
     cluster.create_tenant("depot", "--memory=2GB", "--no-start")
+    cluster.create_tenant("shop", "--memory=512MB", "--no-start")
     cluster.stop_node("agent-2")
     with (cluster.directory / "nodes/agent-2.toml").open("a") as settings:
         settings.write('compute_memory = "512MB"\n')
     cluster.start_node("agent-2")
 
     def is_growth_refused():
-        cluster.run("tenant", "set", "depot", "--memory=2GB")
-        return "agent-2 has 512 MiB" in cluster.run("tenant", "set", "depot", "--memory=3GB", check=False).stderr
+        cluster.run("tenant", "set", "shop", "--memory=512MB")
+        return "agent-2 has 512 MiB" in cluster.run("tenant", "set", "shop", "--memory=3GB", check=False).stderr
 
     wait_until(is_growth_refused, "the new capacity in the catalog")
     cluster.run("tenant", "set", "depot", "--storage-quota=10GB")
+    cluster.run("tenant", "set", "depot", "--memory=3GB")
+    assert (
+        "MiB for computes"
+        in cluster.run("tenant", "set", "depot", "shared_buffers=4TB", "--memory=0", check=False).stderr
+    )
 
 
 @pytest.mark.parametrize("limit", ["max_computes", "compute_ports"])
