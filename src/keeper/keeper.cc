@@ -398,6 +398,12 @@ void Keeper::handle_read_wal(const proto::ReadWalRequest& request,
                               options_.keeper_id, (*log)->timeline),
                    {});
   }
+  // An idle log has no silence timer, so it can miss a later term. A page server reads without a wait if it
+  // expects that WAL to exist, or cannot reach a majority of the keepers.
+  if (request.is_local_only() && request.wait_ms() == 0 && (*log)->acceptor.is_idle() &&
+      Lsn(request.start_lsn()) >= (*log)->readable_lsn) {
+    synchronizer_.request_sync(**log);
+  }
   read_server_.read_wal(**log, request, std::move(handler));
 }
 

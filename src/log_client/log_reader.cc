@@ -46,6 +46,14 @@ Task<> probe_keeper(rpc::Client* client, std::string address, TimelineId timelin
     *has_answered = true;
 }
 
+/// Repeats `request` with wait_ms=0, which makes a keeper with an idle log poll its peers.
+Task<> request_peer_poll(rpc::Client* client, std::string address, proto::ReadWalRequest request) {
+  request.set_wait_ms(0);
+  request.set_max_bytes(1);
+  (co_await client->call_with_payload<proto::ReadWalReply>(std::move(address), request, kProbeTimeout))
+      .IgnoreError();
+}
+
 struct StateQuery {
   consensus::QuorumView view;
   AsyncCondition changed;
@@ -211,6 +219,10 @@ Task<StatusOr<LogReader::Chunk>> LogReader::read_from_keepers(Lsn lsn, Duration 
       reply_timeout_ = std::max<Duration>(kReplyTimeout, reply_timeout_ * 15 / 16);
       commit_lsn_ = std::max(commit_lsn_, Lsn(response->message.commit_lsn()));
       if (response->payload.empty()) {
+        // Only a majority is certain to include a keeper that has heard the latest writer.
+        const size_t max_unreachable_count = attempt + unresponsive_keepers_.size();
+        if (archive_ && wait > 0ms && 2 * max_unreachable_count > keepers_.size())
+          spawn(client_->get_executor(), request_peer_poll(client_, address, request));
         select_next_keeper();
       } else {
         end_lsn_ = lsn + response->payload.size();
