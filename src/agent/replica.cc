@@ -7,6 +7,7 @@
 #include "consensus/swap_policy.h"
 #include "log_client/log_reader.h"
 #include "protocol/agent.pb.h"
+#include "protocol/monitoring.pb.h"
 #include "runtime/metrics.h"
 
 namespace baton::agent {
@@ -78,6 +79,7 @@ void Replica::update_tenant(catalog::TenantPtr tenant) {
   if (tenant->options_version() != tenant_->options_version()) {
     lower_limits_lsn_ = Lsn();
     has_tried_lower_limits_ = false;
+    limits_confirmation_ = {};
   }
   tenant_ = std::move(tenant);
   settings_fallback_.update_tenant(*tenant_);
@@ -95,7 +97,7 @@ Status Replica::check_settings_applied(uint64_t options_version) const {
   // A replica also exits because of the WAL that it reads, so only a start with other settings is proof.
   if (is_ready_) RETURN_IF_ERROR(settings_fallback_.get_error());
   // Only a running primary writes lower limits to the WAL.
-  if (exceeds_changed_setting() && has_primary())
+  if (exceeds_changed_setting() && has_primary() && !are_limits_confirmed())
     return absl::UnavailableError("a replica needs its previous limits for the WAL of the primary");
   const bool is_applied = !compute_ || start_options_version_ >= options_version ||
                           (is_ready_ && probe_->is_configuration_in_effect());
@@ -226,8 +228,10 @@ Task<bool> Replica::can_lower_limits() {
   if (std::ranges::none_of(*primary_limits, is_excessive)) {
     lower_limits_lsn_ = Lsn();
     has_tried_lower_limits_ = false;
+    if (exceeds_changed_setting()) co_await confirm_limits();
     co_return false;
   }
+  limits_confirmation_ = {};
   if (has_tried_lower_limits_ || !has_primary()) co_return false;
   const auto states = co_await log_client::read_quorum_states(
       context_.node.client.get(), TimelineId(tenant_->timeline()), tenant_->keepers(), kKeeperTimeout);
@@ -242,6 +246,34 @@ Task<bool> Replica::can_lower_limits() {
       co_await fetch_startup_archive(&context_.node, tenant_, commit_lsn, true, kKeeperTimeout);
   co_return startup.ok() && lower_limits_lsn_ != Lsn() &&
       Lsn(startup->message.start_lsn()) >= lower_limits_lsn_;
+}
+
+Task<> Replica::confirm_limits() {
+  const std::optional<Term> term = find_ready_term();
+  if (!term) co_return;
+  if (limits_confirmation_.term != term) {
+    const auto states = co_await log_client::read_quorum_states(
+        context_.node.client.get(), TimelineId(tenant_->timeline()), tenant_->keepers(), kKeeperTimeout);
+    if (!states.ok()) co_return;
+    limits_confirmation_ = {.term = term};
+    for (const proto::LogState& state : *states) {
+      if (Term(state.last_log_term()) >= *term)
+        limits_confirmation_.lsn = std::max(limits_confirmation_.lsn, Lsn(state.flush_lsn()));
+    }
+  }
+  proto::ComputeStatistics statistics;
+  limits_confirmation_.is_replayed = statistics.ParseFromString(probe_->get_status().statistics()) &&
+                                     Lsn(statistics.lsn()) >= limits_confirmation_.lsn;
+}
+
+bool Replica::are_limits_confirmed() const {
+  return limits_confirmation_.is_replayed && limits_confirmation_.term == find_ready_term();
+}
+
+std::optional<Term> Replica::find_ready_term() const {
+  const consensus::QuorumView* view = context_.watcher.find_view(TimelineId(tenant_->timeline()));
+  const proto::Writer* writer = view == nullptr ? nullptr : consensus::find_ready_writer(*view);
+  return writer == nullptr ? std::nullopt : std::optional(Term(writer->term()));
 }
 
 bool Replica::exceeds_changed_setting() const {

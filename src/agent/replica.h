@@ -31,6 +31,13 @@ class Replica : public std::enable_shared_from_this<Replica> {
   [[nodiscard]] Status check_log_is_open() const;
 
  private:
+  struct LimitsConfirmation {
+    std::optional<Term> term;
+    /// The WAL before it contains the limits of the primary of `term`.
+    Lsn lsn;
+    bool is_replayed = false;
+  };
+
   static Task<> run(std::shared_ptr<Replica> self);
   Task<Status> start_compute(FallbackSettings fallback_settings);
   /// Asks the primary for a checkpoint, after which a replica needs no earlier WAL or pages.
@@ -40,6 +47,11 @@ class Replica : public std::enable_shared_from_this<Replica> {
   Status follow_primary_limits();
   /// Returns whether a compute that starts now would need lower limits, because the primary has lowered them.
   Task<bool> can_lower_limits();
+  /// Updates limits_confirmation_. Precondition: since the last probe, pg_control has shown no lowered limit.
+  Task<> confirm_limits();
+  /// Returns whether the ready primary needs limits_ too, as it does for prepared transactions.
+  [[nodiscard]] bool are_limits_confirmed() const;
+  [[nodiscard]] std::optional<Term> find_ready_term() const;
   /// Returns whether limits_ overrides a value that the latest change of the settings has lowered.
   [[nodiscard]] bool exceeds_changed_setting() const;
   /// Also while one is starting.
@@ -56,6 +68,7 @@ class Replica : public std::enable_shared_from_this<Replica> {
   Lsn lower_limits_lsn_;
   /// Prevents a series of restarts if prepared transactions need the higher limits.
   bool has_tried_lower_limits_ = false;
+  LimitsConfirmation limits_confirmation_;
   std::optional<HealthProbe> probe_;
   SettingsFallback settings_fallback_;
   /// The options_version with which `compute_` was created.

@@ -36,6 +36,22 @@ def test_replica_gets_the_default_of_a_limit_that_is_reset(shared_cluster):
         assert cluster.query(f"SHOW {name}", name="defaulted", replica=True) == [(expected,)]
 
 
+def test_replica_keeps_the_limit_that_a_prepared_transaction_needs(shared_cluster):
+    cluster, name = shared_cluster, "max_locks_per_transaction"
+    cluster.create_tenant("prepared", "--replicas=1", settings={name: "100", "max_prepared_transactions": "5"})
+    with cluster.connect("prepared") as session:
+        session.execute("BEGIN; CREATE TABLE item ()")
+        session.execute("SELECT count(pg_advisory_xact_lock(id)) FROM generate_series(1, 36000) id")
+        session.execute("PREPARE TRANSACTION 'batch'")
+    cluster.query("SELECT 1", name="prepared", replica=True)
+    # The reset restarts the primary, and the second change leaves its parameters as they are.
+    for argument in (f"--reset={name}", f"{name}=32"):
+        cluster.run("tenant", "set", "prepared", argument)
+        ((primary_limit,),) = cluster.query(f"SHOW {name}", name="prepared")
+        assert int(primary_limit) > 64
+        assert cluster.query(f"SHOW {name}", name="prepared", replica=True) == [(primary_limit,)]
+
+
 @pytest.mark.parametrize("setting", ["max_connections=200000", "max_locks_per_transaction=100000"])
 def test_capacity_that_no_start_could_initialize_is_refused(shared_cluster, setting):
     result = shared_cluster.run("tenant", "set", "main", setting, check=False)
