@@ -52,6 +52,28 @@ Task<StatusOr<proto::BucketProbe>> read_probe(Node* node, proto::ReadBucketProbe
   co_return probe;
 }
 
+struct SharedRead {
+  AsyncCondition finished;
+  bool is_running = false;
+  uint64_t finished_count = 0;
+  StatusOr<proto::BucketProbe> result;
+};
+
+/// A controller requests the receiver's own probe once per shard that moves. Concurrent requests share one
+/// read, because they would occupy all threads of blocking_executor during an outage.
+Task<StatusOr<proto::BucketProbe>> read_own_probe(Node* node, std::shared_ptr<SharedRead> read,
+                                                  proto::ReadBucketProbeRequest request) {
+  const uint64_t earlier_count = read->finished_count;
+  if (!std::exchange(read->is_running, true)) {
+    read->result = co_await read_probe(node, std::move(request));
+    read->is_running = false;
+    ++read->finished_count;
+    read->finished.notify_all();
+  }
+  co_await read->finished.wait_until([&] { return read->finished_count > earlier_count; }, TimePoint::max());
+  co_return read->result;
+}
+
 Task<> request_probe(Node* node, catalog::NodePtr peer, std::shared_ptr<Survey> survey) {
   proto::ReadBucketProbeRequest request;
   request.set_node_id(node->get_id());
@@ -72,8 +94,12 @@ Task<> request_probe(Node* node, catalog::NodePtr peer, std::shared_ptr<Survey> 
 }  // namespace
 
 void add_bucket_probe_handler(Node& node) {
+  const auto read = std::make_shared<SharedRead>(AsyncCondition(node.executor));
   node.router->add_async_handler<proto::ReadBucketProbeRequest>(
-      [&node](proto::ReadBucketProbeRequest request) { return read_probe(&node, std::move(request)); });
+      [&node, read](proto::ReadBucketProbeRequest request) {
+        if (request.node_id() != node.get_id()) return read_probe(&node, std::move(request));
+        return run_on(node.executor, read_own_probe(&node, read, std::move(request)));
+      });
 }
 
 Task<StatusOr<BucketAgreement>> check_shared_bucket(Node* node) {

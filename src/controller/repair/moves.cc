@@ -69,6 +69,16 @@ Task<Status> probe_object_storage(Cluster* cluster, std::string pageserver_id) {
       .status();
 }
 
+/// Unlike probe_object_storage, this succeeds with a bucket that refuses only writes.
+Task<Status> probe_download(Cluster* cluster, std::string pageserver_id) {
+  proto::ReadBucketProbeRequest request;
+  request.set_node_id(pageserver_id);
+  const auto reply = co_await cluster->call_node<proto::BucketProbe>(pageserver_id, request, kRequestTimeout);
+  // Release 0.2.0 does not know that request.
+  if (absl::IsUnimplemented(reply.status())) co_return co_await probe_object_storage(cluster, pageserver_id);
+  co_return reply.status();
+}
+
 /// A page server with a full disk counts as down but serves its pages, which a spare cannot download during
 /// an outage of object storage.
 Task<Status> check_spare_can_download(Cluster* cluster, Move move) {
@@ -78,12 +88,12 @@ Task<Status> check_spare_can_download(Cluster* cluster, Move move) {
   const auto spare = std::ranges::find_if(
       move.new_nodes, [&](const std::string& id) { return std::ranges::count(move.old_nodes, id) == 0; });
   if (leaving == move.old_nodes.end() || spare == move.new_nodes.end()) co_return OkStatus();
-  const Status status = co_await probe_object_storage(cluster, *spare);
+  const Status status = co_await probe_download(cluster, *spare);
   if (status.ok()) co_return status;
   const auto leaving_status = co_await cluster->call_node<proto::NodeStatus>(
       *leaving, proto::GetNodeStatusRequest(), kLivenessTimeout);
   // If only this spare lacks object storage, the next move selects another one.
-  if (!leaving_status.ok() || (co_await probe_object_storage(cluster, *leaving)).ok()) co_return OkStatus();
+  if (!leaving_status.ok() || (co_await probe_download(cluster, *leaving)).ok()) co_return OkStatus();
   co_return make_error(StatusCode::kUnavailable,
                        "{} keeps the shard until a spare reaches object storage: {}", *leaving,
                        status.message());

@@ -60,3 +60,28 @@ def test_spare_replaces_a_full_pageserver_only_after_an_object_storage_outage(ne
             wait_until(lambda: get_pageserver_ids() != node_ids, "the replacement")
             cluster.swap()
             assert get_digest(cluster, "main") == expected
+
+
+def test_spare_replaces_a_full_pageserver_while_the_bucket_refuses_writes(new_cluster, tmp_path):
+    def fill_disks():
+        for mount_point in mount_points.values():
+            fill_disk(mount_point)
+
+    cluster = new_cluster
+    options = {"controller.balance": "false", "controller.failover_timeout": "3s", "pageserver.seal_interval": "1s"}
+    cluster.start("--pageservers=3", node_options=options)
+    node_ids = set(cluster.get_tenant()["pageservers"])
+    cluster.stop_node("controller-1")
+    with mount_small_disks(cluster, {"blob-1": 128} | dict.fromkeys(node_ids, 64), tmp_path) as mount_points:
+        fill_disks()
+        # The fillers also take the space that the page servers' evictions free.
+        with repeat_in_background(fill_disks):
+            create_items(cluster, "main", 20_000)
+            expected = get_digest(cluster, "main")
+            wait_until(lambda: all(cluster.get_node(node_id).get("error") for node_id in node_ids), "the health errors")
+            cluster.start_node("controller-1")
+
+            wait_until(lambda: set(cluster.get_tenant()["pageservers"]) != node_ids, "the replacement")
+
+            cluster.swap()
+            assert get_digest(cluster, "main") == expected
