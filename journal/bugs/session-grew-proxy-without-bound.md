@@ -23,8 +23,8 @@ deadlock, because only a later Sync ends skipped requests.
 
 ## Cost
 
-A hash table insertion per state change; not measured. A session that exceeds the limit is disconnected. The limit is per session, so it
-does not bound the sum of many sessions.
+A hash table insertion per state change; not measured. A session that exceeds the limit is disconnected. The sum of a tenant's
+sessions has [its own limit](sessions-of-one-tenant-exhaust-proxy-memory.md).
 
 ## Test
 

@@ -26,6 +26,11 @@ constexpr Duration kMinRecoveryTime = 1s;
 constexpr Duration kStallMargin = 300ms;
 /// Exceeds a tick, so that no further attempt follows a compute's refusal after the whole wait limit.
 constexpr Duration kBackendTimeoutMargin = 150ms;
+/// A session is charged for what it retains beyond this, so the number of ordinary sessions is irrelevant.
+constexpr size_t kUnchargedSessionBytes = 1 * kMiB;
+/// The limit of the sum of a tenant's charges.
+constexpr size_t kMaxTenantMemoryBytes = 512 * kMiB;
+static_assert(kMaxTenantMemoryBytes > 2 * ClientSession::kMaxMemoryBytes);
 
 }  // namespace
 
@@ -40,6 +45,7 @@ ClientConnection::ClientConnection(std::unique_ptr<Transport> transport, Session
 
 ClientConnection::~ClientConnection() {
   if (is_cancel_key_registered_) registry_.remove_location(session_.get_cancel_key());
+  set_memory_charge(0);
   registry_.remove_session();
 }
 
@@ -107,15 +113,38 @@ bool ClientConnection::is_finished() const {
 
 void ClientConnection::handle_tick(Duration elapsed) {
   inactive_time_ += elapsed;
+  enforce_tenant_memory_limit();
   if (session_.get_phase() == ClientSession::Phase::kClosed) {
     closing_time_ += elapsed;
-    is_abandoned_ |= closing_time_ > (is_output_closed_ ? kCloseTimeout : kFlushTimeout);
+    is_abandoned_ |= closing_time_ > (is_output_closed_ || is_evicted_ ? kCloseTimeout : kFlushTimeout);
     if (is_abandoned_) schedule();
     return;
   }
   if (transport_->detect_vanished_peer(elapsed)) schedule();
   interruption_time_ = session_.is_interrupted() ? interruption_time_ + elapsed : Duration::zero();
   limit_stall_time(elapsed);
+}
+
+SessionRegistry::MemoryUsage ClientConnection::set_memory_charge(size_t charged_bytes) {
+  if (charged_bytes == 0 && charged_bytes_ == 0) return {};
+  return registry_.update_memory_charge(identity_.route.timeline,
+                                        std::exchange(charged_bytes_, charged_bytes), charged_bytes);
+}
+
+/// A closed session is charged too, because it retains its memory until its client has read the output.
+void ClientConnection::enforce_tenant_memory_limit() {
+  if (is_evicted_) return;
+  const SessionRegistry::MemoryUsage usage = set_memory_charge(
+      std::max(session_.get_memory_bytes(), kUnchargedSessionBytes) - kUnchargedSessionBytes);
+  if (usage.charged_bytes <= kMaxTenantMemoryBytes ||
+      charged_bytes_ * usage.session_count < usage.charged_bytes)
+    return;
+  is_evicted_ = true;
+  set_memory_charge(0);
+  terminate(fmt::format(
+      "the sessions of tenant \"{}\" exceed the proxy's limit of {} MB per tenant for their state, their "
+      "unanswered requests and their undelivered replies",
+      identity_.route.tenant_name, kMaxTenantMemoryBytes / kMiB));
 }
 
 void ClientConnection::limit_stall_time(Duration elapsed) {

@@ -78,6 +78,10 @@ class ClientConnection final : public Poller::Listener, private ClientSession::O
 
   /// Applies one wait limit to the sum of the outages, handovers and searches that delay a reply.
   void limit_stall_time(Duration elapsed);
+  /// Ends the session if its tenant exceeds kMaxTenantMemoryBytes and its charge is at least the average.
+  void enforce_tenant_memory_limit();
+  /// Returns the tenant's usage, or an empty one if this session has no charge and had none.
+  SessionRegistry::MemoryUsage set_memory_charge(size_t charged_bytes);
 
   void handle_events(uint32_t events) override;
   void send_open(uint64_t next_request_number, const PortableState::Entries& state) override;
@@ -107,6 +111,9 @@ class ClientConnection final : public Poller::Listener, private ClientSession::O
   bool is_cancel_key_registered_ = false;
   bool is_output_closed_ = false;
   bool is_abandoned_ = false;
+  /// The tenant's memory limit has ended the session. It has no charge, and is freed within kCloseTimeout.
+  bool is_evicted_ = false;
+  size_t charged_bytes_ = 0;
   Duration interruption_time_{};
   Duration stall_time_ = identity_.login_wait_time;
   /// How long the outstanding request's current attachment has been healthy: in all, and since its last

@@ -3,9 +3,11 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <atomic>
+#include <map>
 #include <mutex>
 #include <optional>
 
+#include "proxy/relay/link_handle.h"
 #include "runtime/metrics.h"
 
 namespace baton::proxy {
@@ -18,6 +20,12 @@ class SessionRegistry {
   struct Location {
     RelayLoop* loop = nullptr;
     uint64_t connection_id = 0;
+  };
+
+  /// The sum of what a tenant's sessions are charged, and the number of sessions with a charge.
+  struct MemoryUsage {
+    size_t charged_bytes = 0;
+    size_t session_count = 0;
   };
 
   /// Returns a connection id that is never reused.
@@ -46,6 +54,18 @@ class SessionRegistry {
     return entry == locations_.end() ? std::nullopt : std::optional(entry->second);
   }
 
+  /// Replaces one session's charge, and returns the new usage of the tenant that has `timeline`.
+  MemoryUsage update_memory_charge(TimelineId timeline, size_t previous_bytes, size_t charged_bytes) {
+    const std::lock_guard lock(mutex_);
+    MemoryUsage& usage = memory_usages_[timeline];
+    usage.charged_bytes = usage.charged_bytes + charged_bytes - previous_bytes;
+    if (charged_bytes > 0) ++usage.session_count;
+    if (previous_bytes > 0) --usage.session_count;
+    if (usage.session_count > 0) return usage;
+    memory_usages_.erase(timeline);
+    return {};
+  }
+
   static void count_error(std::string_view sqlstate) {
     metrics::get_counter("baton_proxy_errors_total", "Errors that the proxy itself sent to clients.",
                          {{"sqlstate", std::string(sqlstate)}})
@@ -59,6 +79,7 @@ class SessionRegistry {
       metrics::get_gauge("baton_proxy_sessions", "Authenticated client connections.");
   mutable std::mutex mutex_;
   absl::flat_hash_map<uint64_t, Location> locations_;
+  std::map<TimelineId, MemoryUsage> memory_usages_;
 };
 
 }  // namespace baton::proxy

@@ -3,6 +3,7 @@
 import contextlib
 import re
 import resource
+import select
 import signal
 from pathlib import Path
 
@@ -68,3 +69,25 @@ def test_session_with_the_largest_movable_state_changes_it_and_moves(cluster):
         cluster.swap()
         statement = "SELECT length(current_setting('app.context')), current_setting('app.step')"
         assert connection.execute(statement).fetchall() == [(63 * MIB, "2")]
+
+
+def test_tenant_limit_ends_a_large_session(new_cluster):
+    new_cluster.start()
+    with contextlib.ExitStack() as stack:
+
+        def open_session(state_mib):
+            session = stack.enter_context(contextlib.closing(ProtocolClient(new_cluster.get_url())))
+            session.query(f"SELECT length(set_config('app.context', repeat('x', {state_mib * MIB}), false))")
+            return session
+
+        # Only medium_session raises the sum above 512 MiB. Its charge is below the average, so an idle session ends.
+        small_session = open_session(2)
+        large_sessions = [open_session(61) for _ in range(8)]
+        medium_session = open_session(40)
+        sockets, _, _ = select.select([session.socket for session in large_sessions], [], [], 60)
+        assert sockets, "no large session ended above the tenant's limit"
+        ended_session = next(session for session in large_sessions if session.socket is sockets[0])
+        *_, message = iter(ended_session.read_message, None)
+        assert message[:3] == ("E", "FATAL", "57P01")
+        assert "limit of 512 MB per tenant" in message[3]
+        assert small_session.query("SELECT 1") == medium_session.query("SELECT 1") == [("1",)]
