@@ -15,7 +15,14 @@ keeps `clock_timestamp()` ordered with commits on a machine whose clock is only 
 **Rejected.** A refusal at the restore. The WAL does not tell whether one record is late or its successors are early, and no time in the
 following day would have been restorable.
 
-**Remainder.** Existing WAL keeps its times, and nodes of 0.2.0 report no time. After a step of most nodes' clocks, records follow within 2 s.
+**Failed attempt.** At first the median was that of the nodes that answered. An independent tester (a model) showed that one wrong machine then dated a correct
+primary's commits while another was frozen, or ran 0.2.0. A node without a reading now agrees with every time. `test_minority_of_the_nodes_dates_no_commit_while_others_are_down` failed before.
+
+**Remainder.** Existing WAL keeps its times, and nodes of 0.2.0 report no time. Without a majority against it, a wrong local clock counts.
+
+**Open regression.** After a step of all clocks, as at the end of a system suspend, commits keep the earlier time for about 2 s, so a restore point in that step includes
+them (`test_commit_after_a_step_of_all_clocks_has_the_new_time` in `tests/known_issues`). A primary cannot tell that step from one of its own clock, which spoiled every restore
+point for as long as the step was. `CLOCK_BOOTTIME` would cover a suspend, but not every pause of a virtual machine.
 
 **Cost.** Each agent and page server keeps a connection to every node, and sends at most 20 probes per second. A change of the median by
 more than 100 ms reloads each primary's configuration.

@@ -10,6 +10,8 @@ namespace baton {
 
 /// Bounds of a machine's Unix time minus the monotonic time of this process.
 struct ClockOffset {
+  /// Of a machine whose time is unknown. It agrees with every local time.
+  static ClockOffset make_unbounded() { return {.min_us = INT64_MIN / 4, .max_us = INT64_MAX / 4}; }
   /// The machine has read `time_us` between `start_time` and `end_time`.
   static ClockOffset from_reading(int64_t time_us, TimePoint start_time, TimePoint end_time);
 

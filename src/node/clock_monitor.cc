@@ -47,14 +47,16 @@ class ClockMonitor {
 
   void compare_clocks() {
     std::vector<ClockOffset> offsets;
+    size_t answer_count = 0;
     bool has_probed_all = true;
     for (const auto& [node_id, reading] : readings_) {
-      if (reading.offset) offsets.push_back(*reading.offset);
+      // Only a majority of all nodes overrides the local clock, not one of those that have answered.
+      offsets.push_back(reading.offset.value_or(ClockOffset::make_unbounded()));
+      answer_count += reading.offset ? 1 : 0;
       has_probed_all &= reading.is_probed;
     }
     // The first replies come from this machine, whose clock may be the wrong one.
-    if (2 * offsets.size() > readings_.size() || (has_probed_all && !offsets.empty()))
-      set_node_clocks(std::move(offsets));
+    if (2 * answer_count > readings_.size() || has_probed_all) set_node_clocks(std::move(offsets));
   }
 
   Node& node_;

@@ -35,7 +35,8 @@ def test_writes_fail_while_one_live_keeper_excludes_the_other():
     with run_in_namespaces(NODE_OPTIONS) as cluster:
         cluster.create_tenant("depot")
         with check_writes_fail(cluster.get_url("depot", admin=True)):
-            add_partition(cluster, "keepers", ["keeper-2"], ["keeper-1", "keeper-3"])
+            # Its markers in etcd would end the exclusion.
+            add_partition(cluster, "keepers", ["keeper-2"], ["keeper-1", "keeper-3", *cluster.list_node_ids("etcd")])
             request = f"timeline: 0x{cluster.get_tenant('depot')['timeline']}"
             wait_until(
                 lambda: 'excluded_keeper_ids: "keeper-2"'

@@ -165,10 +165,17 @@ def test_shards_of_one_tenant_move_to_added_page_servers_concurrently(new_cluste
         lines = "".join(map(cluster.read_log, node_ids)).splitlines()
         return sorted(line.split()[0] for line in lines if re.search(pattern, line))
 
-    move_times = wait_until(lambda: list_log_times(["controller-1"], r"shard \d of tenant wide change"), "a move")
+    def has_concurrent_moves():
+        """The first round can find that only one of the servers has been up for balance_delay."""
+        move_times = list_log_times(["controller-1"], r"shard \d of tenant wide change")
+        attachment_times = list_log_times(added_ids, f"attached {get_timeline(cluster, TENANT)}")
+        return any(
+            sum(time < move_time for time in attachment_times) - finished_count >= 3
+            for finished_count, move_time in enumerate(move_times)
+        )
+
     added_ids = [f"pageserver-{number}" for number in range(3, 7)]
-    attachment_times = list_log_times(added_ids, f"attached {get_timeline(cluster, TENANT)}")
-    assert sum(time < move_times[0] for time in attachment_times) >= 3
+    wait_until(has_concurrent_moves, "three unfinished moves at once")
 
     cluster.run("blob", "fault", "--clear")
     wait_until(lambda: len(cluster.get_tenant(TENANT)["pageservers"]) == 6, "shards on every page server")

@@ -67,6 +67,26 @@ def test_primarys_clock_changes_no_restore_point(cluster, offset_seconds, is_wro
         assert list_items(cluster.get_url(name)) == expected_items
 
 
+def test_minority_of_the_nodes_dates_no_commit_while_others_are_down(new_cluster):
+    cluster = new_cluster
+    cluster.start("--pageservers=3", "--agents=3")
+    url = create_item_tenant(cluster, "shop")
+    # These are 5 of the 12 nodes, and of the 9 that remain.
+    for role in ("agent", "pageserver", "keeper", "proxy", "controller"):
+        restart_with_clock_offset(cluster, f"{role}-1", DAY_SECONDS)
+    cluster.run("tenant", "swap", "shop", "--agent=agent-2")
+    for role in ("agent", "pageserver", "keeper"):
+        cluster.kill_node(f"{role}-3")
+    time.sleep(2 * MAX_PROBE_SECONDS)
+    insert_item(url, 1)
+    for role in ("agent", "pageserver", "keeper"):
+        cluster.start_node(f"{role}-3")
+    restart_with_clock_offset(cluster, "controller-1", 0)
+
+    cluster.run("tenant", "branch", "shop", "trial", "--at", insert_item(url, 2))
+    assert list_items(cluster.get_url("trial")) == [1, 2]
+
+
 @needs_namespaces
 def test_deletion_on_a_pageserver_whose_clock_is_ahead_aborts_no_branch(new_cluster):
     cluster = new_cluster
