@@ -330,6 +330,31 @@ Status try_schema(const ImportStream& stream, const ImportOptions& options, cons
   return OkStatus();
 }
 
+/// The import's sessions survive a crash of the tenant, which empties all unlogged relations. If the source
+/// has one, this creates an unlogged table with one row outside the imported database, and returns its
+/// database's URL.
+StatusOr<std::optional<std::string>> create_crash_marker(const ImportStream& stream,
+                                                         const std::string& name) {
+  ASSIGN_OR_RETURN(
+      const std::string has_unlogged_relations,
+      run_query(stream.source_database, "SELECT EXISTS (SELECT FROM pg_class WHERE relpersistence = 'u')"));
+  if (has_unlogged_relations != "t") return std::nullopt;
+  std::string marker_url = make_database_url(stream.tenant_url, name, "postgres");
+  RETURN_IF_ERROR(
+      run_query(marker_url, "CREATE UNLOGGED TABLE public.baton_crash_marker AS SELECT 1").status());
+  return marker_url;
+}
+
+/// Fails if the table of create_crash_marker has lost its row, and drops it otherwise.
+Status check_crash_marker(const std::string& marker_url) {
+  ASSIGN_OR_RETURN(const std::string row_count,
+                   run_query(marker_url, "SELECT count(*) FROM public.baton_crash_marker"));
+  if (row_count == "0")
+    return make_error(StatusCode::kAborted,
+                      "a crash of the tenant has emptied its unlogged tables; repeat the import");
+  return run_query(marker_url, "DROP TABLE public.baton_crash_marker").status();
+}
+
 /// Creates the slot and the subscription of `stream` only with --follow.
 Status copy_database(const ImportStream& stream, const proto::TenantRecord& tenant,
                      const ImportOptions& options, const RoleMap& role_map, const RoleScripts& role_scripts) {
@@ -370,6 +395,7 @@ Status copy_database(const ImportStream& stream, const proto::TenantRecord& tena
                      run_query(url, "SELECT quote_literal(ARRAY(SELECT token FROM " + source_rows + "))"));
     delete_new_sources = fmt::format("DELETE FROM {} AND token <> ALL ({})", source_rows, names);
   }
+  ASSIGN_OR_RETURN(const std::optional<std::string> marker_url, create_crash_marker(stream, tenant.name()));
   RETURN_IF_ERROR(restore_with_source_names(stream, settings, role_map, dump, jobs));
   // An earlier cutover can have left them in the source.
   RETURN_IF_ERROR(drop_write_guards(SourceDatabase(url)));
@@ -389,6 +415,7 @@ Status copy_database(const ImportStream& stream, const proto::TenantRecord& tena
     RETURN_IF_ERROR(
         stream.create_subscription(table_versions, role_scripts.is_default_role_limited, role_map));
   }
+  if (marker_url) RETURN_IF_ERROR(check_crash_marker(*marker_url));
   return run_query(url, fmt::format("ALTER ROLE {} LOGIN", kOwnerRole)).status();
 }
 
@@ -496,7 +523,11 @@ Status import_tenant(ClusterClient& cluster, ImportOptions options) {
   };
   ImportStream stream{.source_database = source_database};
   if (options.is_check_only) print_limitations();
-  const StatusOr<bool> are_views_evaluated = evaluate_views_in_source(source_database);
+  const bool has_custom_setting =
+      std::ranges::any_of(options.tenant_options.settings(),
+                          [](const auto& setting) { return absl::StrContains(setting.first, '.'); });
+  const StatusOr<bool> are_views_evaluated =
+      evaluate_views_in_source(source_database, has_custom_setting || !role_map.get_names().empty());
   options.are_views_evaluated = are_views_evaluated.value_or(false);
   obstacles.add_error(are_views_evaluated.status());
   ASSIGN_OR_RETURN(const bool is_trial_needed, may_refuse_schema(source_database));

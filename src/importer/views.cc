@@ -87,24 +87,29 @@ constexpr const char* kConvergeStatement = R"(
     END LOOP;
   END $$)";
 
-/// Follows kInputClause on the source. Returns each view's name, owner and query, and whether its result does
-/// not depend on the rows of another materialized view, which the tenant refreshes first.
+/// Follows kInputClause on the source. Returns each view's name, owner and query, and whether it can depend
+/// neither on another materialized view, which the tenant refreshes first, nor on an extension, which can
+/// have another version there. The body of a function records no dependencies.
 constexpr const char* kDefinitionsQuery = R"(
   SELECT v.oid::regclass, relowner::regrole, pg_get_viewdef(v.oid),
-    cardinality($1::regclass[]) = 1 OR NOT EXISTS (
+    NOT EXISTS (SELECT FROM pg_extension WHERE extname NOT IN ('plpgsql', 'baton'))
+    AND (cardinality($1::regclass[]) = 1 OR NOT EXISTS (
       SELECT FROM input LEFT JOIN pg_class c ON (c.tableoid, c.oid) = (catalog, id)
-      WHERE view_id = v.oid AND (c.relkind = 'm' AND id <> v.oid OR catalog = 'pg_proc'::regclass))
+      WHERE view_id = v.oid AND (c.relkind = 'm' AND id <> v.oid OR catalog = 'pg_proc'::regclass)))
   FROM pg_class v WHERE v.oid = ANY ($1::regclass[]) ORDER BY relpages)";
 
 /// The view's owner creates this function. As in a refresh, its query then has that role, which it cannot
-/// reset, and an empty search_path. The result is an error that the refresh in the tenant would raise too.
+/// reset, and an empty search_path. The result is an error that the refresh in the tenant would raise too:
+/// a missing relation, function or schema, an unpopulated input, or a data error.
 constexpr const char* kCreateEvaluation = R"(
   CREATE FUNCTION pg_temp.evaluate_view(query text, is_independent bool) RETURNS text LANGUAGE plpgsql
   SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$ BEGIN
     EXECUTE 'EXPLAIN (ANALYZE, TIMING OFF) ' || query;
     RETURN '';
   EXCEPTION WHEN OTHERS THEN
-    IF SQLSTATE ~ '^(42(?!501)|3F000|55000)' OR is_independent AND SQLSTATE ~ '^(21|22|P0)' THEN RETURN SQLERRM; END IF;
+    IF is_independent AND (SQLSTATE ~ '^(42P01|42883|3F000|21|22)' OR SQLSTATE = '55000' AND SQLERRM ~ 'not been populated') THEN
+      RETURN SQLERRM;
+    END IF;
     RAISE;
   END $$)";
 
@@ -188,7 +193,7 @@ Status refresh_materialized_views(const std::string& tenant_url, const SourceSet
   return OkStatus();
 }
 
-StatusOr<bool> evaluate_views_in_source(const SourceDatabase& source_database) {
+StatusOr<bool> evaluate_views_in_source(const SourceDatabase& source_database, bool has_other_environment) {
   ASSIGN_OR_RETURN(const Session session, open_refresh_session(source_database.get_url()));
   RETURN_IF_ERROR(run_statement(session.get(), "SET search_path = pg_catalog, pg_temp").status());
   ASSIGN_OR_RETURN(const std::string view_names, run_query(session.get(), kViewsQuery, {"true"}));
@@ -201,8 +206,9 @@ StatusOr<bool> evaluate_views_in_source(const SourceDatabase& source_database) {
     if (Clock::now() >= deadline) return false;
     const StatusOr<std::string> error = evaluate_view(session.get(), views.get(), row);
     if (!run_statement(session.get(), "ROLLBACK").ok()) return false;
-    are_all_evaluated &= error.ok();
-    if (!error.ok() || error->empty()) continue;
+    if (error.ok() && error->empty()) continue;
+    are_all_evaluated = false;
+    if (!error.ok() || has_other_environment) continue;
     const Status status =
         make_error(StatusCode::kFailedPrecondition, "the materialized view {} cannot be refreshed: {}",
                    PQgetvalue(views.get(), row, 0), *error);

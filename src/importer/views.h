@@ -19,8 +19,10 @@ Status refresh_materialized_views(const std::string& tenant_url, const SourceSet
                                   const std::string& view_names);
 
 /// Runs the query of each populated view on the source's rows, read-only, and fails if the tenant's refresh
-/// would. Returns false if a timeout, a missing privilege or a standby has left that open for a view.
-StatusOr<bool> evaluate_views_in_source(const SourceDatabase& source_database);
+/// would. Returns false if a timeout, a standby or an error that the tenant may not repeat has left that open
+/// for a view. With `has_other_environment`, the tenant has other parameters or role names, so no error
+/// counts.
+StatusOr<bool> evaluate_views_in_source(const SourceDatabase& source_database, bool has_other_environment);
 
 /// Refreshes the views in a tenant whose tables are empty. Fails only for a cause that rows would not remove,
 /// and that no catalog records: a function's body names a missing object, or a view that is unpopulated in

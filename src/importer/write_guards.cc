@@ -78,10 +78,14 @@ std::string make_guard_definitions(bool is_superuser) {
                       "statement"_a = "concat(tg_op, ' on table ', tg_relid::regclass)",
                       "return_statement"_a = "RETURN NULL");
   if (!is_superuser) return definitions;
-  // A user maintains and ends the reverse subscription in the closed database.
-  definitions += define_function("name"_a = "refuse_schema_change", "type"_a = "event_trigger",
-                                 "condition"_a = "tg_tag !~ ' (PUBLICATION|SUBSCRIPTION)$'",
-                                 "statement"_a = "tg_tag", "return_statement"_a = "RETURN");
+  // A user maintains and ends the reverse subscription in the closed database, and can drop the guards. At
+  // ddl_command_start, only the query's text names the schema.
+  const std::string condition = fmt::format(
+      "tg_tag !~ ' (PUBLICATION|SUBSCRIPTION)$' AND (tg_tag <> 'DROP SCHEMA' OR current_query() !~* '{}')",
+      kWriteGuardSchema);
+  definitions +=
+      define_function("name"_a = "refuse_schema_change", "type"_a = "event_trigger",
+                      "condition"_a = condition, "statement"_a = "tg_tag", "return_statement"_a = "RETURN");
   return definitions +
          fmt::format(
              "DROP EVENT TRIGGER IF EXISTS {0}; "

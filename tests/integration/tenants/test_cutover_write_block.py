@@ -199,6 +199,17 @@ def test_closed_database_refuses_the_writes_of_a_superuser_until_it_is_reopened(
         execute_on(closed_url, f"{INSERT_PARCEL}; CREATE TABLE invoice ()")
 
 
+def test_superuser_can_drop_only_the_schema_of_the_guards_in_a_closed_source(shared_cluster):
+    with start_source(shared_cluster) as depot:
+        prepare_direction(depot, is_back=False)
+        depot.run("cutover")
+
+        with pytest.raises(psycopg.errors.ReadOnlySqlTransaction, match="a cutover has closed the database"):
+            execute_on(depot.url, "BEGIN READ WRITE; DROP SCHEMA public CASCADE; COMMIT")
+        execute_on(depot.url, "BEGIN READ WRITE; DROP SCHEMA baton_write_block CASCADE; COMMIT")
+        assert execute_on(depot.url, "SELECT tgname FROM pg_trigger UNION SELECT evtname FROM pg_event_trigger") == []
+
+
 def test_closed_source_refuses_writes_to_the_table_of_an_extension(shared_cluster):
     build_extensions()
     with start_source(shared_cluster, shared_preload_libraries="pg_cron", **{"cron.database_name": "depot"}) as depot:

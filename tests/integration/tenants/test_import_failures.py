@@ -9,6 +9,7 @@ import pytest
 from psycopg.conninfo import make_conninfo
 
 from support.cluster import BATON
+from support.computes import crash_primary
 from support.holding_relay import HoldingRelay
 from support.pgbench_tables import execute_on
 from support.plain_postgres import run_plain_postgres
@@ -271,3 +272,26 @@ def test_cutover_fails_if_a_definition_changes_after_its_first_comparison(shared
         relay.release()
 
         assert "view public.fee: definition differs" in wait_for_failure(process)
+
+
+@pytest.mark.parametrize("is_unlogged, has_crash", [(True, True), (True, False), (False, True)])
+def test_import_fails_only_if_a_crash_has_emptied_an_unlogged_table(shared_cluster, source_url, is_unlogged, has_crash):
+    execute_on(source_url, f"CREATE {'UNLOGGED' if is_unlogged else ''} TABLE cart AS SELECT 1 AS id")
+    # The import looks for pg_cron in the source after its restore, while it has no session in the tenant.
+    with HoldingRelay(source_url, r"current_database\(\) FROM pg_extension") as relay:
+        arguments = ["tenant", "import", "depot", "--from", relay.url, "--set=shared_buffers=32MB"]
+        with start_command(shared_cluster, *arguments) as process:
+            relay.wait_until_holding()
+            tenant_url = shared_cluster.get_url("depot", admin=True)
+            assert execute_on(tenant_url, "TABLE cart") == [(1,)]
+            if has_crash:
+                crash_primary(shared_cluster, "depot")
+            relay.release()
+            messages = process.communicate(timeout=120)[1]
+
+    if is_unlogged and has_crash:
+        assert process.returncode == 1 and "a crash of the tenant has emptied its unlogged tables" in messages, messages
+        assert "depot" not in shared_cluster.run("tenant", "list").stdout
+    else:
+        assert process.returncode == 0, messages
+        assert execute_on(tenant_url, "TABLE cart") == [(1,)]

@@ -111,10 +111,50 @@ def test_query_of_a_view_runs_read_only_as_its_owner_in_the_source(shared_cluste
                ALTER MATERIALIZED VIEW tax OWNER TO analyst;
                CREATE OR REPLACE FUNCTION get_rate() RETURNS int LANGUAGE plpgsql AS $$ BEGIN
                  BEGIN RESET ROLE; EXCEPTION WHEN insufficient_privilege THEN END;
-                 RAISE 'role=% read_only=%', current_user, current_setting('transaction_read_only'); END $$""",
+                 RETURN format('role=%s read_only=%s', current_user, current_setting('transaction_read_only'))::int;
+               END $$""",
         )
 
         assert "role=analyst read_only=on" in depot.get_refusal("import")
+
+
+@pytest.mark.parametrize(
+    "schema, options",
+    [
+        (
+            """CREATE EXTENSION cube; CREATE EXTENSION earthdistance VERSION '1.1';
+               CREATE TABLE depot AS SELECT 48 AS latitude;
+               CREATE MATERIALIZED VIEW report AS SELECT latitude(ll_to_earth(latitude, 11))::int FROM depot""",
+            [],
+        ),
+        (
+            "SET depot.latitude = 1; CREATE MATERIALIZED VIEW report AS SELECT current_setting('depot.latitude')::int",
+            ["--set=depot.latitude=48"],
+        ),
+        (
+            """SET depot.divisor = 1;
+               CREATE MATERIALIZED VIEW report AS
+                 SELECT 96 / coalesce(current_setting('depot.divisor', true)::int, 0)""",
+            ["--set=depot.divisor=2"],
+        ),
+        (
+            """CREATE TABLE old_depot AS SELECT 48 AS latitude;
+               CREATE MATERIALIZED VIEW depot_table AS SELECT tablename FROM pg_tables WHERE tablename ~ '_depot$';
+               CREATE FUNCTION get_latitude() RETURNS int LANGUAGE plpgsql AS $$ DECLARE latitude int; BEGIN
+                 EXECUTE 'TABLE public.' || (TABLE public.depot_table) INTO latitude; RETURN latitude; END $$;
+               CREATE MATERIALIZED VIEW report AS SELECT get_latitude();
+               ALTER TABLE old_depot RENAME TO new_depot""",
+            [],
+        ),
+    ],
+    ids=["older_extension", "required_parameter", "optional_parameter", "outdated_input"],
+)
+def test_import_accepts_a_view_whose_query_fails_only_in_the_source(shared_cluster, schema, options):
+    with start_source(shared_cluster, is_version_15=True) as depot:
+        execute_on(depot.url, schema)
+        depot.run("import", *options)
+
+        assert execute_on(depot.get_tenant_url(), "TABLE report") == [(48,)]
 
 
 def test_trial_accepts_a_table_name_from_a_row(shared_cluster):
