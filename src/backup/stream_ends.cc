@@ -9,7 +9,14 @@ constexpr const char* kStreamEndsKey = "stream-ends";
 
 }  // namespace
 
-Status write_stream_ends(const Bucket& bucket, const StreamEnds& ends) {
+Status write_stream_ends(const Bucket& bucket, StreamEnds ends,
+                         const std::vector<uint64_t>& inherited_timelines) {
+  if (!inherited_timelines.empty()) {
+    ASSIGN_OR_RETURN(const StreamEnds stored_ends, read_stream_ends(bucket));
+    for (const uint64_t timeline : inherited_timelines) {
+      if (stored_ends.contains(timeline)) ends[timeline] = std::max(ends[timeline], stored_ends.at(timeline));
+    }
+  }
   proto::StreamPositions message;
   for (const auto& [timeline, lsn] : ends) {
     proto::StreamPosition& position = *message.add_positions();

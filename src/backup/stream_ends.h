@@ -12,8 +12,10 @@ namespace baton::backup {
 /// By timeline.
 using StreamEnds = std::map<uint64_t, Lsn>;
 
-/// The bucket must have the WAL up to each of `ends`.
-Status write_stream_ends(const Bucket& bucket, const StreamEnds& ends);
+/// The bucket must have the WAL up to each of `ends`. The stored ends of `inherited_timelines` do not
+/// decrease.
+Status write_stream_ends(const Bucket& bucket, StreamEnds ends,
+                         const std::vector<uint64_t>& inherited_timelines);
 /// Returns no ends if the object is missing or damaged.
 StatusOr<StreamEnds> read_stream_ends(const Bucket& bucket);
 

@@ -18,6 +18,7 @@ namespace baton::backup {
 namespace {
 
 constexpr size_t kReadWidth = 64;
+constexpr size_t kWalObjectBytes = 16 * kMiB;
 
 /// By start_lsn.
 using Chunks = std::multimap<Lsn, WalChunk>;
@@ -207,6 +208,18 @@ StatusOr<WalTails> read_wal_tails(const Bucket& bucket, const proto::BackupIndex
     return OkStatus();
   }));
   return tails;
+}
+
+Status upload_wal_parts(StorePtr store, TimelineId timeline, const std::map<Lsn, std::string>& parts,
+                        Lsn max_lsn) {
+  const log_client::WalArchive archive(std::move(store), timeline);
+  for (const auto& [lsn, part] : parts) {
+    if (lsn >= max_lsn) break;
+    const std::string_view wal = std::string_view(part).substr(0, max_lsn - lsn);
+    for (size_t offset = 0; offset < wal.size(); offset += kWalObjectBytes)
+      RETURN_IF_ERROR(archive.upload(lsn + offset, wal.substr(offset, kWalObjectBytes)));
+  }
+  return OkStatus();
 }
 
 }  // namespace baton::backup

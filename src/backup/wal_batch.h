@@ -62,4 +62,8 @@ using WalTails = std::map<uint64_t, WalTail>;
 /// Returns the longest gapless tail of each entry, by timeline. A damaged batch can only shorten tails.
 StatusOr<WalTails> read_wal_tails(const Bucket& bucket, const proto::BackupIndex& index);
 
+/// Stores the WAL of WalTail::parts below `max_lsn` as WAL objects.
+Status upload_wal_parts(StorePtr store, TimelineId timeline, const std::map<Lsn, std::string>& parts,
+                        Lsn max_lsn = Lsn(UINT64_MAX));
+
 }  // namespace baton::backup

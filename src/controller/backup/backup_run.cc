@@ -471,6 +471,7 @@ Task<StatusOr<bool>> BackupRun::attempt_copy(TenantRecord record, proto::Timelin
   copy.set_end_lsn(wal.end_lsn());
   *copy.mutable_wal_gaps() = wal.gaps();
   CO_RETURN_IF_ERROR(co_await include_retained_wal(record, &copy));
+  CO_RETURN_IF_ERROR(co_await include_streamed_wal(record, &copy));
   copies_[record.timeline()] = std::move(copy);
   co_return true;
 }
@@ -486,6 +487,28 @@ Task<Status> BackupRun::include_retained_wal(TenantRecord record, proto::Timelin
     ASSIGN_OR_RETURN(const backup::WalGaps gaps,
                      backup::list_wal_gaps(bucket_.objects, TimelineId(record.timeline()), retained_lsn,
                                            Lsn(copy->end_lsn())));
+    copy->mutable_wal_gaps()->Assign(gaps.begin(), gaps.end());
+    return OkStatus();
+  });
+}
+
+Task<Status> BackupRun::include_streamed_wal(TenantRecord record, proto::TimelineCopy* copy) {
+  if (!record.has_keepers() || copy->wal_gaps().empty() || !committed_copies_.contains(record.timeline()))
+    co_return OkStatus();
+  proto::BackupIndex index;
+  proto::BackupEntry& entry = *index.add_entries();
+  *entry.mutable_record() = record;
+  *entry.mutable_copy() = committed_copies_.at(record.timeline());
+  const uint64_t gap_end_lsn = copy->wal_gaps().rbegin()->end_lsn();
+  if (gap_end_lsn <= entry.copy().end_lsn() || entry.copy().rolled_back_to_us() != 0) co_return OkStatus();
+  co_return co_await call_bucket([&] {
+    const TimelineId timeline(record.timeline());
+    ASSIGN_OR_RETURN(const backup::WalTails tails, backup::read_wal_tails(bucket_, index));
+    RETURN_IF_ERROR(backup::upload_wal_parts(bucket_.objects, timeline, tails.at(record.timeline()).parts,
+                                             Lsn(gap_end_lsn)));
+    ASSIGN_OR_RETURN(
+        const backup::WalGaps gaps,
+        backup::list_wal_gaps(bucket_.objects, timeline, Lsn(copy->wal_start_lsn()), Lsn(copy->end_lsn())));
     copy->mutable_wal_gaps()->Assign(gaps.begin(), gaps.end());
     return OkStatus();
   });

@@ -53,6 +53,9 @@ class BackupRun {
   Task<StatusOr<bool>> attempt_copy(proto::TenantRecord record, proto::TimelineCopy previous);
   /// Extends `copy` to the oldest restore point, if the cluster's bucket lacks the beginning of that WAL.
   Task<Status> include_retained_wal(proto::TenantRecord record, proto::TimelineCopy* copy);
+  /// Fills the wal_gaps of `copy` from the committed copy's batches, which are deleted once `copy` replaces
+  /// it.
+  Task<Status> include_streamed_wal(proto::TenantRecord record, proto::TimelineCopy* copy);
   Task<StatusOr<Lsn>> archive_committed_wal(proto::TenantRecord record);
   /// Returns the state of the keeper that knows the greatest commit position of an active timeline.
   Task<StatusOr<proto::LogState>> read_committed_log(proto::TenantRecord record);

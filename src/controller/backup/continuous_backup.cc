@@ -203,16 +203,21 @@ Task<Status> ContinuousBackup::store_stream_ends() {
   if (!run) co_return OkStatus();
   backup::StreamEnds ends;
   std::vector<proto::StreamPosition> positions;
+  // The copies that this run has not replaced still depend on the streams of an earlier run.
+  std::vector<uint64_t> inherited_timelines;
   bool has_advanced = false;
   for (const auto& [timeline, copy] : run->get_committed_copies()) {
+    if (!states_.contains(timeline) || !states_.at(timeline).copy_time)
+      inherited_timelines.push_back(timeline);
     const Lsn lsn(positions.emplace_back(get_position(timeline)).lsn());
     if (lsn <= Lsn(copy.end_lsn())) continue;
     ends[timeline] = lsn;
     has_advanced |= !stored_stream_ends_.contains(timeline) || stored_stream_ends_.at(timeline) < lsn;
   }
   if (has_advanced) {
-    CO_RETURN_IF_ERROR(co_await call_bucket(
-        [&] { return backup::write_stream_ends(backup::open_bucket(job_.bucket()), ends); }));
+    CO_RETURN_IF_ERROR(co_await call_bucket([&] {
+      return backup::write_stream_ends(backup::open_bucket(job_.bucket()), ends, inherited_timelines);
+    }));
     stored_stream_ends_ = std::move(ends);
   }
   for (const proto::StreamPosition& position : positions) {

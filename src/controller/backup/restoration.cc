@@ -16,7 +16,6 @@
 #include "controller/operation/requests.h"
 #include "controller/tenant/deletion_records.h"
 #include "controller/tenant/tenant_options.h"
-#include "log_client/wal_archive.h"
 #include "protocol/agent.pb.h"
 #include "protocol/manifest.pb.h"
 
@@ -29,7 +28,6 @@ using proto::RestoreObjectsRequest;
 using proto::TenantRecord;
 
 constexpr size_t kConcurrentTimelineCount = 32;
-constexpr size_t kWalObjectBytes = 16 * kMiB;
 constexpr Duration kStartTimeout = 30s;
 constexpr int kMaxPinAttemptCount = 10;
 /// Covers the end of a purge that has just begun.
@@ -330,13 +328,8 @@ class Restoration {
         ASSIGN_OR_RETURN(const object_store::Object object, bucket_.objects->get(key));
         RETURN_IF_ERROR(cluster_.node.object_store->put(key, object.content));
       }
-      const log_client::WalArchive archive(cluster_.node.object_store, TimelineId(timeline));
-      for (const auto& [lsn, wal] : std::exchange(tails_.at(timeline).parts, {})) {
-        for (size_t offset = 0; offset < wal.size(); offset += kWalObjectBytes)
-          RETURN_IF_ERROR(
-              archive.upload(lsn + offset, std::string_view(wal).substr(offset, kWalObjectBytes)));
-      }
-      return OkStatus();
+      return backup::upload_wal_parts(cluster_.node.object_store, TimelineId(timeline),
+                                      std::exchange(tails_.at(timeline).parts, {}));
     }));
     RestoreObjectsRequest request;
     *request.mutable_bucket() = request_.bucket();

@@ -140,6 +140,26 @@ def test_copy_keeps_the_oldest_wal_that_the_cluster_has_lost(cluster, bucket):
     assert "lacks restore points" in bucket.read_error(cluster, "create", "--tenant=depot")
 
 
+def test_copy_keeps_the_streamed_wal_that_the_cluster_has_lost(cluster, bucket):
+    cluster.run("tenant", "delete", "main", "--purge")
+    url = create_item_tenant(cluster, "depot")
+    bucket.run_backup(cluster, "create", "--continuous")
+    point = insert_item(url, 1)
+    for item in (2, 3):
+        insert_item(url, item)
+        cluster.run("tenant", "flush", "depot")
+    wait_for_streams(cluster)
+    cluster.run("backup", "stop")
+    for key in sorted(list_objects(cluster, f"{get_timeline(cluster, 'depot')}/wal/"))[:-1]:
+        make_s3_client(cluster).delete_object(Bucket="baton", Key=key)
+
+    assert "lacks" not in bucket.run_backup(cluster, "create").stderr
+
+    bucket.run_backup(bucket, "restore", "--accept-data-loss")
+    bucket.run("tenant", "branch", "depot", "early", "--at", point)
+    assert list_items(bucket.get_url("early")) == [1]
+
+
 @pytest.fixture
 def history_cluster(new_cluster):
     options = {"memtable_size": "1MB", "manifest_history_layers": 1, "deletion_delay": "1s"}

@@ -389,3 +389,21 @@ def test_continuous_backup_keeps_the_copy_of_a_former_timeline_until_the_index_h
     bucket.run_backup(bucket, "restore", "--accept-data-loss")
     bucket.run("tenant", "branch", "depot", "past", "--at", late_time)
     assert list_items(bucket.get_url("past")) == [1, 2]
+
+
+def test_new_continuous_backup_keeps_the_stream_end_of_a_tenant_that_the_cluster_lacks(site, bucket, tmp_path):
+    def stream_item(name):
+        url = create_item_tenant(site, name)
+        bucket.run_backup(site, "create", "--continuous")
+        insert_item(url, 1)
+        wait_for_streams(site)
+
+    take_snapshot(site, tmp_path / "snapshot")
+    stream_item("depot")
+    revert_site(site, tmp_path / "snapshot")
+    stream_item("shop")
+    site.run("backup", "stop")
+    bucket.run_backup(site, "verify", "--tenant=depot")
+
+    with replace_objects(bucket, "/batches/"):
+        assert "streamed WAL from" in bucket.read_error(site, "verify", "--tenant=depot")
