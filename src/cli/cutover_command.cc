@@ -210,7 +210,7 @@ Status check_return_privileges(const ImportStream& import_stream) {
           WHEN 'm' THEN relispopulated OR oid::regclass::text = ANY ($1::text[]) ELSE relkind IN ('r', 'S') AND {} END
       ) AS relation, LATERAL (VALUES
         (format('USAGE on schema %s', relnamespace::regnamespace), has_schema_privilege(relnamespace, 'USAGE')),
-        (format('SELECT on %s', oid::regclass), relkind = 'S' OR has_table_privilege(oid, 'SELECT')),
+        (format('SELECT on %s', oid::regclass), relkind <> 'r' OR has_table_privilege(oid, 'SELECT')),
         (format('UPDATE on %s', oid::regclass), relkind <> 'S' OR has_table_privilege(oid, 'UPDATE')),
         (format('the right to refresh %s', oid::regclass), relkind <> 'm' OR CASE
            WHEN current_setting('server_version_num')::int >= 170000 THEN has_table_privilege(oid, 'MAINTAIN')

@@ -280,6 +280,22 @@ StatusOr<SessionDefaults> read_session_defaults(const SourceDatabase& source_dat
     }
     if (PQgetisnull(rows.get(), row, 1) == 1) continue;
     const std::string value = PQgetvalue(rows.get(), row, 1);
+    if (name == "default_transaction_isolation" && value == "serializable") {
+      defaults.limitations.push_back(
+          "the source server's default_transaction_isolation=serializable is not copied, because a replica "
+          "refuses it: set it with ALTER ROLE for the roles that write, or with --set if there is no "
+          "replica");
+      continue;
+    }
+    // A setting of the tenant is stored in UTF-8, and PostgreSQL does not convert its configuration.
+    if (!std::ranges::all_of(value, absl::ascii_isascii) &&
+        absl::NullSafeStringView(PQparameterStatus(source.get(), "server_encoding")) != "UTF8") {
+      defaults.limitations.push_back(
+          fmt::format("the source server's {}={} is not copied, because it is not ASCII and the database's "
+                      "encoding is not UTF8: set it with ALTER DATABASE",
+                      name, value));
+      continue;
+    }
     bool is_available = true;
     if (name == "cron.timezone") {
       ASSIGN_OR_RETURN(is_available, accepts_value(tenant.get(), "timezone", value));

@@ -1,5 +1,9 @@
 """An import computes stored results with the settings and extension rows that later sessions have."""
 
+import contextlib
+import shlex
+
+import psycopg
 import pytest
 from psycopg.conninfo import make_conninfo
 
@@ -318,11 +322,12 @@ def test_sessions_and_jobs_get_the_defaults_of_the_source_server(shared_cluster)
     build_extensions()
     defaults = {
         "search_path": "depot,public",
-        "default_transaction_isolation": "serializable",
+        "default_transaction_isolation": "repeatable read",
         "cron.timezone": "Asia/Tokyo",
     }
     cron_settings = {"shared_preload_libraries": "pg_cron", "cron.database_name": "depot"}
-    with start_source(shared_cluster, **defaults, **cron_settings) as depot:
+    quoted_defaults = {name: shlex.quote(value) for name, value in defaults.items()}
+    with start_source(shared_cluster, **quoted_defaults, **cron_settings) as depot:
         execute_on(depot.url, "CREATE EXTENSION pg_cron; CREATE SCHEMA depot; CREATE TABLE price (id int PRIMARY KEY)")
         depot.run("import", "--follow")
         execute_on(depot.url, "INSERT INTO price VALUES (1)")
@@ -341,3 +346,25 @@ def test_import_names_a_server_default_that_its_role_hides(shared_cluster):
         assert "does not show the source server's search_path" in message
         query = "SELECT current_setting('search_path'), current_setting('transaction_isolation')"
         assert execute_on(shared_cluster.get_url("depot"), query) == [('"$user", public', "repeatable read")]
+
+
+def test_import_names_a_serializable_default_and_keeps_replicas_usable(shared_cluster):
+    with start_source(shared_cluster, default_transaction_isolation="serializable") as depot:
+        assert "default_transaction_isolation=serializable is not copied" in depot.run("import", "--replicas=1")
+
+        def is_replica_serving():
+            with contextlib.suppress(psycopg.OperationalError):
+                return shared_cluster.query("SELECT pg_is_in_recovery()", name="depot", replica=True) == [(True,)]
+            return False
+
+        wait_until(is_replica_serving, "a replica's answer")
+
+
+def test_import_names_a_search_path_that_needs_an_encoding_conversion(shared_cluster):
+    with start_source(shared_cluster, search_path="büro,public") as depot:
+        server_url = make_conninfo(depot.url, dbname="postgres")
+        execute_on(server_url, "DROP DATABASE depot (FORCE)")
+        execute_on(server_url, "CREATE DATABASE depot ENCODING LATIN1 LOCALE 'C' TEMPLATE template0")
+
+        assert "is not copied, because it is not ASCII" in depot.run("import")
+        assert execute_on(shared_cluster.get_url("depot"), "SHOW search_path") == [('"$user", public',)]

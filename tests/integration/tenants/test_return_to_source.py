@@ -257,6 +257,9 @@ def test_missing_privileges_are_named_before_writes_stop(shared_cluster, option)
         assert "stopping writes" not in message
 
         change_privileges("GRANT", "TO")
+        # REFRESH MATERIALIZED VIEW needs only MAINTAIN.
+        for url, role in ((depot.superuser_url, "postgres"), (depot.get_tenant_url(), "app")):
+            execute_on(url, f"REVOKE SELECT ON total FROM {role}")
         if option == "--reverse":
             depot.cut_over_and_reopen_source()
         execute_on(depot.get_tenant_url(), "SELECT setval('ticket', 7)")
