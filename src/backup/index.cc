@@ -294,7 +294,8 @@ Status pin_entries(const Bucket& bucket, uint64_t job_id, const proto::BackupInd
 }
 
 StatusOr<IndexWriter> IndexWriter::open(const Bucket& bucket, uint64_t catalog_id, const Records& records,
-                                        const ExpiryPredicate& is_expired) {
+                                        const ExpiryPredicate& is_expired,
+                                        const std::atomic<bool>* is_stopped) {
   IndexWriter writer;
   const uint64_t run_id = generate_random_id();
   // The collection of garbage removes the check objects, since no index lists them.
@@ -306,6 +307,8 @@ StatusOr<IndexWriter> IndexWriter::open(const Bucket& bucket, uint64_t catalog_i
     ASSIGN_OR_RETURN(writer.index_, decode_index(object->content));
     writer.etag_ = object->etag;
   }
+  // The read can outlast the stop, and return the index of a later run.
+  if (is_stopped != nullptr && *is_stopped) return absl::CancelledError("the backup was stopped");
   if (writer.index_.catalog_id() != catalog_id)
     RETURN_IF_ERROR(check_is_restored(bucket, writer.index_, records, is_expired));
   writer.index_.set_catalog_id(catalog_id);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <functional>
 #include <map>
 #include <set>
@@ -66,10 +67,12 @@ Status pin_entries(const Bucket& bucket, uint64_t job_id, const proto::BackupInd
 /// The right to replace the index, until another writer calls `open`. Not thread-safe.
 class IndexWriter {
  public:
-  /// Refuses the index of another catalog, unless `records` have every commit of it.
+  /// Refuses the index of another catalog, unless `records` have every commit of it. Returns Cancelled if
+  /// `*is_stopped` is set once the index is read.
   static StatusOr<IndexWriter> open(
       const Bucket& bucket, uint64_t catalog_id, const Records& records,
-      const ExpiryPredicate& is_expired = [](const proto::TenantRecord&) { return false; });
+      const ExpiryPredicate& is_expired = [](const proto::TenantRecord&) { return false; },
+      const std::atomic<bool>* is_stopped = nullptr);
 
   /// Returns Aborted once another writer has taken over. After any other error, the write may have happened.
   Status write_index(proto::BackupIndex index);

@@ -96,7 +96,8 @@ Task<Status> copy_with_retries(BackupRun* run, uint64_t timeline) {
 
 Task<StatusOr<std::shared_ptr<BackupRun>>> BackupRun::begin(Cluster* cluster, proto::BackupBucket settings,
                                                             std::vector<std::string> tenant_names,
-                                                            std::vector<uint64_t> held_timelines) {
+                                                            std::vector<uint64_t> held_timelines,
+                                                            const std::atomic<bool>* is_stopped) {
   const auto run = std::make_shared<BackupRun>(*cluster, std::move(settings), std::move(tenant_names));
   for (const uint64_t timeline : held_timelines) run->renewal_times_[timeline] = Clock::now();
   CO_RETURN_IF_ERROR(co_await run->refresh_records());
@@ -113,7 +114,8 @@ Task<StatusOr<std::shared_ptr<BackupRun>>> BackupRun::begin(Cluster* cluster, pr
   CO_RETURN_IF_ERROR(co_await call_bucket([&] {
     StatusOr<backup::IndexWriter> writer = absl::AbortedError("");
     for (int attempt = 0; attempt < kMaxOpenAttemptCount && absl::IsAborted(writer.status()); ++attempt)
-      writer = backup::IndexWriter::open(run->bucket_, catalog_id, run->all_records_, has_expired);
+      writer =
+          backup::IndexWriter::open(run->bucket_, catalog_id, run->all_records_, has_expired, is_stopped);
     ASSIGN_OR_RETURN(run->writer_, std::move(writer));
     ASSIGN_OR_RETURN(run->last_chunks_, backup::list_last_chunks(run->bucket_, backup::kComparedPartCount));
     ASSIGN_OR_RETURN(run->diverged_timelines_, backup::list_diverged_timelines(run->bucket_));

@@ -10,10 +10,11 @@ namespace baton::controller {
 class BackupRun {
  public:
   /// Empty `tenant_names` select all tenants. The run renews the holds of `held_timelines`, and releases each
-  /// once the index has its final copy.
+  /// once the index has its final copy. `is_stopped` is that of IndexWriter::open.
   static Task<StatusOr<std::shared_ptr<BackupRun>>> begin(Cluster* cluster, proto::BackupBucket settings,
                                                           std::vector<std::string> tenant_names,
-                                                          std::vector<uint64_t> held_timelines);
+                                                          std::vector<uint64_t> held_timelines,
+                                                          const std::atomic<bool>* is_stopped = nullptr);
 
   /// Reads the records from etcd.
   Task<Status> refresh_records();

@@ -52,7 +52,8 @@ Task<Status> ContinuousBackup::update_index() {
   if (!run_) {
     CO_ASSIGN_OR_RETURN(
         run_, co_await BackupRun::begin(&cluster_, job_.bucket(), {},
-                                        {job_.held_timelines().begin(), job_.held_timelines().end()}));
+                                        {job_.held_timelines().begin(), job_.held_timelines().end()},
+                                        &is_stopped_));
     spawn(cluster_.node.executor, verify_histories(run_));
     catalog_version_.reset();
     for (auto& [timeline, state] : states_) state = {.is_copying = state.is_copying};

@@ -59,7 +59,7 @@ class ContinuousBackup : public std::enable_shared_from_this<ContinuousBackup> {
   const proto::BackupJob job_;
   const Duration copy_interval_;
   const TimePoint start_time_ = Clock::now();
-  bool is_stopped_ = false;
+  std::atomic<bool> is_stopped_ = false;
   std::shared_ptr<BackupRun> run_;
   std::optional<std::pair<uint32_t, int64_t>> catalog_version_;
   /// When the index must next be written.

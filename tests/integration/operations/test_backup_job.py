@@ -1,8 +1,13 @@
 """An older copy of the cluster's bucket neither ends, revives nor blocks the continuous backup."""
 
 import json
+import re
+import threading
+import time
+from urllib.parse import urlsplit
 
 from support.control_plane import make_s3_client
+from support.holding_relay import HoldingRelay
 from support.items import create_item_tenant, insert_item, list_items
 from support.page_store import list_objects
 from support.restored_machines import copy_disks, restore_disks
@@ -84,3 +89,26 @@ def test_older_copy_of_etcd_does_not_resume_a_stopped_backup(cluster, bucket, tm
     restart_controller(cluster)
     cluster.create_tenant("depot", "--no-start")
     assert get_continuous_bucket(cluster) is None and not list_objects(cluster, JOB_KEY)
+
+
+def test_stopped_backup_does_not_take_the_index_after_a_delayed_read(cluster, bucket):
+    def get_index_version():
+        return client.head_object(Bucket="baton", Key="baton-backup/index")["ETag"]
+
+    client, should_hold = make_s3_client(bucket), threading.Event()
+    address = urlsplit(client.meta.endpoint_url).netloc
+    with HoldingRelay(f"postgresql://{address}", "^GET \\S+/index ", False, should_hold.is_set) as relay:
+        settings = re.sub("endpoint = .*", f'endpoint = "http://{relay.address}"', bucket.settings_path.read_text())
+        bucket.settings_path.write_text(settings)
+        bucket.run_backup(cluster, "create", "--continuous")
+        cluster.stop_node("controller-1")
+        should_hold.set()
+        cluster.start_node("controller-1")
+        relay.wait_until_holding()
+        with relay.hold_all_bytes():
+            cluster.run("backup", "stop")
+            expected_version = get_index_version()
+            relay.release()
+        time.sleep(2)  # The write would follow the read at once.
+
+        assert get_index_version() == expected_version
