@@ -81,10 +81,7 @@ std::string get_client_address() { return fmt::format("{}@{}", getuid(), asio::i
 StatusOr<ApiClient> ApiClient::open(const std::filesystem::path& directory, bool is_directory_explicit) {
   ApiClient client;
   client.urls_ = list_api_urls();
-  if (client.urls_.empty()) {
-    ASSIGN_OR_RETURN(client.cluster_, ClusterClient::open(directory));
-    return client;
-  }
+  if (client.urls_.empty()) return open_directory(directory);
   if (is_directory_explicit) {
     RETURN_IF_ERROR(
         add_context(check_controller_urls(directory, client.urls_),
@@ -95,6 +92,12 @@ StatusOr<ApiClient> ApiClient::open(const std::filesystem::path& directory, bool
   if (client.token_.empty()) return absl::InvalidArgumentError("BATON_URL is set, but BATON_TOKEN is not");
   client.http_client_ =
       std::make_unique<http::Client>(http::TlsOptions{.ca_file = get_variable("BATON_CA_FILE")});
+  return client;
+}
+
+StatusOr<ApiClient> ApiClient::open_directory(const std::filesystem::path& directory) {
+  ApiClient client;
+  ASSIGN_OR_RETURN(client.cluster_, ClusterClient::open(directory));
   return client;
 }
 

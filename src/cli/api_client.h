@@ -12,6 +12,8 @@ class ApiClient {
  public:
   /// An explicit `directory` must be that of the cluster in $BATON_URL.
   static StatusOr<ApiClient> open(const std::filesystem::path& directory, bool is_directory_explicit);
+  /// Uses the secret of the cluster in `directory`, and ignores $BATON_URL.
+  static StatusOr<ApiClient> open_directory(const std::filesystem::path& directory);
 
   /// Null over HTTP.
   [[nodiscard]] ClusterClient* get_cluster() const { return cluster_.get(); }

@@ -430,7 +430,7 @@ Status purge_tenant(ClusterClient& cluster, const proto::TenantRecord& tenant) {
 }
 
 Status update_tenant(ClusterClient& cluster, const proto::TenantRecord& tenant, const Json& options) {
-  ASSIGN_OR_RETURN(ApiClient api, ApiClient::open(cluster.get_directory(), /*is_directory_explicit=*/true));
+  ASSIGN_OR_RETURN(ApiClient api, ApiClient::open_directory(cluster.get_directory()));
   return api.run_operation("PATCH", make_tenant_path(tenant.name()), options).status();
 }
 

@@ -368,3 +368,12 @@ def test_import_names_a_search_path_that_needs_an_encoding_conversion(shared_clu
 
         assert "is not copied, because it is not ASCII" in depot.run("import")
         assert execute_on(shared_cluster.get_url("depot"), "SHOW search_path") == [('"$user", public',)]
+
+
+def test_import_stores_server_defaults_despite_an_unrelated_api_url(shared_cluster):
+    environment = CLIENT_ENVIRONMENT | {"BATON_URL": f"https://{shared_cluster.host}:{shared_cluster.base_port}"}
+    with start_source(shared_cluster, search_path="depot,public") as depot:
+        shared_cluster.run(*depot.make_arguments("import"), env=environment)
+
+        query = "SHOW search_path"
+        wait_until(lambda: execute_on(depot.get_tenant_url(), query) == [("depot,public",)], "the source's search_path")
