@@ -6,7 +6,7 @@
 
 **Cause.** A clean stop copies unlogged relations into the WAL, exempt from the quota. The keepers dropped the rest of the copy, and the successor replaced the stalled primary.
 
-**Fix.** Before it drains a session, the agent asks the keepers for their space. If no quorum has room for the relations in use, without its reserve, it refuses the stop once an upload has failed or no keeper can read from the bucket within 2 s.
+**Fix.** Before it drains a session, the agent asks the keepers for their space. If no quorum has room for the relations in use, without its reserve, it refuses the stop once an upload has failed or no keeper can read from the bucket within 5 s. With 2 s, a slow bucket made swaps fail.
 While uploads work, they free space during the copy. A forced swap and an agent's stop still try.
 
 **Failed attempt.** At first a backlog that throttled writers stood for an outage. An independent tester (a model) showed that this missed an outage without a backlog, and that

@@ -15,18 +15,22 @@ The proxy limited [each session](session-grew-proxy-without-bound.md), but not t
 
 ## Fix
 
-At each tick of its relay loop, a connection charges its tenant in the `SessionRegistry` for what it retains beyond 1 MB. While the sum
+At each tick of its relay loop, a connection charges its tenant in the `SessionRegistry` for what it retains beyond 6 MB. While the sum
 exceeds 512 MB, a session whose charge is at least the average ends, with an error that names the limit and the SQLSTATE of any other
 termination. The largest session always qualifies. A closed session is charged too, since it keeps its memory for up to 60 s if its client
 does not read. One that this limit ends is freed within 1 s.
 
+## Failed attempt
+
+At first only 1 MB was uncharged, which is less than a window of flow control. An independent tester (a model) showed that 105 of 600 slow readers then lost their
+sessions. `test_tenant_limit_ignores_what_flow_control_lets_every_session_retain` failed on that version.
+
 ## Cost
 
-No work per message. One size computation per session and tick, and a lock for sessions above 1 MB; not measured. A tenant above the limit
-loses sessions, and no setting raises it. Replies count too: a client that stops reading a large result holds a window of 2 MB or more, so
-several hundred of them at once reach the limit.
+No work per message. One size computation per session and tick, and a lock for sessions above 6 MB; not measured. A tenant above the limit
+loses sessions, and no setting raises it.
 
-The sum can exceed the limit by what arrives before the next tick, and by the sessions that ended in the last second. The first 1 MB of each
+The sum can exceed the limit by what arrives before the next tick, and by the sessions that ended in the last second. The first 6 MB of each
 session is bounded only by `max_connections`, and the limits of several tenants add up.
 
 ## Test

@@ -8,7 +8,7 @@ namespace baton::agent {
 namespace {
 
 constexpr Duration kRequestTimeout = 1s;
-constexpr Duration kBucketCheckTimeout = 2s;
+constexpr Duration kBucketCheckTimeout = 5s;
 
 Task<std::vector<StatusOr<proto::JournalSpace>>> query_keepers(Context* context,
                                                                std::vector<proto::NodeAddress> keepers,

@@ -27,7 +27,8 @@ constexpr Duration kStallMargin = 300ms;
 /// Exceeds a tick, so that no further attempt follows a compute's refusal after the whole wait limit.
 constexpr Duration kBackendTimeoutMargin = 150ms;
 /// A session is charged for what it retains beyond this, so the number of ordinary sessions is irrelevant.
-constexpr size_t kUnchargedSessionBytes = 1 * kMiB;
+/// Flow control lets a slow client's session retain 2 MiB of replies and 3 MiB of requests.
+constexpr size_t kUnchargedSessionBytes = 6 * kMiB;
 /// The limit of the sum of a tenant's charges.
 constexpr size_t kMaxTenantMemoryBytes = 512 * kMiB;
 static_assert(kMaxTenantMemoryBytes > 2 * ClientSession::kMaxMemoryBytes);

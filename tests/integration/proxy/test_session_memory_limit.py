@@ -81,8 +81,8 @@ def test_tenant_limit_ends_a_large_session(new_cluster):
             return session
 
         # Only medium_session raises the sum above 512 MiB. Its charge is below the average, so an idle session ends.
-        small_session = open_session(2)
-        large_sessions = [open_session(61) for _ in range(8)]
+        small_session = open_session(8)
+        large_sessions = [open_session(61) for _ in range(9)]
         medium_session = open_session(40)
         sockets, _, _ = select.select([session.socket for session in large_sessions], [], [], 60)
         assert sockets, "no large session ended above the tenant's limit"
@@ -91,3 +91,12 @@ def test_tenant_limit_ends_a_large_session(new_cluster):
         assert message[:3] == ("E", "FATAL", "57P01")
         assert "limit of 512 MB per tenant" in message[3]
         assert small_session.query("SELECT 1") == medium_session.query("SELECT 1") == [("1",)]
+
+
+def test_tenant_limit_ignores_what_flow_control_lets_every_session_retain(cluster):
+    with contextlib.ExitStack() as stack:
+        sessions = [stack.enter_context(contextlib.closing(ProtocolClient(cluster.get_url()))) for _ in range(140)]
+        for session in sessions:
+            session.query(f"SELECT length(set_config('app.context', repeat('x', {5 * MIB}), false))")
+
+        assert not select.select([session.socket for session in sessions], [], [], 1)[0]
