@@ -9,11 +9,13 @@
 **Fix.** A recovery claims its range with a conditional write to the second bucket, 64 ranges away from the tenant's other claims while that is possible,
 since each later restore uses the next range.
 
+**Failed attempt.** The first version never deleted a claim, so the backup kept an object of a purged tenant. A run now deletes the claims of tenants that neither the index nor a pin has.
+
 **Rejected.** A counter: after `backup roll-back`, or in a duplicate of the bucket, it would repeat a range with certainty.
 
 **Remainder.** Those two cases, and recoveries of a tenant beyond the 1,024th, have the former probability.
 
-**Cost.** One listing and one small object per recovered timeline, which is never deleted.
+**Cost.** One listing and one small object per recovered timeline, and one listing per collection of garbage.
 
 **Test.** `test_recovery_takes_the_last_range_that_no_other_recovery_has_claimed` in `tests/integration/operations/test_recovered_transaction_ids.py`, which fails without the fix,
-and `RecoveriesOfOneTenantClaimDistantRanges` in `src/backup/backup_test.cc`.
+`test_claim_stays_until_the_backup_drops_its_tenant` in that file, and `RecoveriesOfOneTenantClaimDistantRanges` in `src/backup/backup_test.cc`.

@@ -19,6 +19,7 @@ inline constexpr const char* kIndexKey = "index";
 inline constexpr const char* kManifestPrefix = "manifests/";
 inline constexpr const char* kBatchPrefix = "batches/";
 inline constexpr const char* kPinPrefix = "pins/";
+inline constexpr const char* kClaimPrefix = "xid-ranges/";
 inline constexpr const char* kRootPrefix = "baton-backup/";
 
 /// Returns a view of the keys of `store` below `prefix`.

@@ -4,6 +4,7 @@
 
 #include "backup/object_copy.h"
 #include "backup/wal_batch.h"
+#include "backup/xid_ranges.h"
 
 namespace baton::backup {
 namespace {
@@ -65,6 +66,18 @@ Status delete_batches(const Bucket& bucket, ThreadPool& pool, const std::vector<
   return bucket.root->remove(obsolete_keys);
 }
 
+/// No site can recover a tenant that has none of the `entries`, so its claims are obsolete.
+Status delete_claims(const Bucket& bucket, std::vector<std::string> keys,
+                     const std::vector<proto::BackupEntry>& entries) {
+  std::set<std::string> needed_prefixes;
+  for (const proto::BackupEntry& entry : entries)
+    needed_prefixes.insert(get_claim_prefix(catalog::get_tenant_id(entry.record())));
+  std::erase_if(keys, [&](const std::string& key) {
+    return needed_prefixes.contains(key.substr(0, key.rfind('/') + 1));
+  });
+  return bucket.root->remove(keys);
+}
+
 Status withdraw_listed_objects(const Bucket& bucket, ThreadPool& pool,
                                const std::vector<proto::BackupEntry>& entries,
                                GarbageCandidates& candidates) {
@@ -96,6 +109,8 @@ StatusOr<GarbageCandidates> list_garbage_candidates(const Bucket& bucket, Object
   if (own_objects == nullptr) return candidates;
   ASSIGN_OR_RETURN(const auto manifests, bucket.root->list(kManifestPrefix));
   for (const object_store::ObjectInfo& manifest : manifests) candidates.manifest_keys.insert(manifest.key);
+  ASSIGN_OR_RETURN(const auto claims, bucket.root->list(kClaimPrefix));
+  for (const object_store::ObjectInfo& claim : claims) candidates.claim_keys.push_back(claim.key);
   RETURN_IF_ERROR(list_dropped_objects(*bucket.objects, *own_objects, candidates.object_keys));
   return candidates;
 }
@@ -111,6 +126,7 @@ Status delete_garbage(const Bucket& bucket, GarbageCandidates candidates, const 
   ThreadPool pool(kReadWidth);
   RETURN_IF_ERROR(delete_batches(bucket, pool, candidates.batch_keys,
                                  find_wal_limits(entries, index, timelines, &proto::TimelineCopy::end_lsn)));
+  RETURN_IF_ERROR(delete_claims(bucket, std::move(candidates.claim_keys), entries));
   std::set<std::string>& keys = candidates.object_keys;
   for (const auto& [timeline, lsn] :
        find_wal_limits(entries, index, timelines, &proto::TimelineCopy::wal_start_lsn)) {

@@ -15,6 +15,7 @@ struct GarbageCandidates {
   /// Keys of Bucket::root.
   std::set<std::string> manifest_keys;
   std::vector<std::string> batch_keys;
+  std::vector<std::string> claim_keys;
 };
 
 /// Without `own_objects`, this lists only the batches, which is cheap.

@@ -31,8 +31,12 @@ std::vector<uint64_t> list_best_ranges(const std::vector<uint64_t>& claimed_rang
 
 }  // namespace
 
+std::string get_claim_prefix(TenantId tenant_id) {
+  return fmt::format("{}{:016x}/", kClaimPrefix, tenant_id.value);
+}
+
 StatusOr<uint64_t> claim_xid_range(const Bucket& bucket, TenantId tenant_id) {
-  const std::string prefix = fmt::format("xid-ranges/{:016x}/", tenant_id.value);
+  const std::string prefix = get_claim_prefix(tenant_id);
   ASSIGN_OR_RETURN(const auto claims, bucket.root->list(prefix));
   std::vector<uint64_t> claimed_ranges;
   for (const object_store::ObjectInfo& claim : claims) {

@@ -9,6 +9,7 @@ from support.control_plane import make_s3_client
 from support.items import create_item_tenant, insert_item, list_items, run_sql
 from support.page_store import list_objects
 from support.second_bucket import destroy_site
+from support.waiting import wait_until
 
 EPOCHS_PER_RANGE = 64
 RANGE_COUNT = 1024
@@ -105,3 +106,17 @@ def test_recovery_takes_the_last_range_that_no_other_recovery_has_claimed(cluste
         list(executor.map(lambda other: client.put_object(Bucket="baton", Key=other, Body=b"claim"), keys))
 
     assert (recover_range() - first_range) % RANGE_COUNT == 1
+
+
+def test_claim_stays_until_the_backup_drops_its_tenant(cluster, bucket):
+    def list_claimed_ids():
+        bucket.run_backup(cluster, "create")
+        return {key.split("/")[-2] for key in list_objects(bucket, "/xid-ranges/")}
+
+    create_item_tenant(cluster, "depot")
+    tenant_ids = {name: cluster.get_tenant(name)["timeline"] for name in ("main", "depot")}
+    bucket.run_backup(cluster, "create")
+    bucket.recover_site(cluster)
+    assert list_claimed_ids() == set(tenant_ids.values())
+    cluster.run("tenant", "delete", "depot", "--purge")
+    wait_until(lambda: list_claimed_ids() == {tenant_ids["main"]}, "the deletion of the claim")
