@@ -7,7 +7,6 @@ import contextlib
 import itertools
 import os
 import random
-import re
 import time
 
 import psycopg
@@ -19,8 +18,11 @@ from support.processes import kill_tree
 from support.storage import get_value
 
 SEED_COUNT = int(os.environ.get("BATON_LOST_COMMIT_SEED_COUNT", 2))
-# The next step starts after this many seconds without progress, because a statement may wait for the flush.
-STEP_TIMEOUT = 1
+# Held replies must not expire while the log is stalled.
+SHARED_NODE_OPTIONS = {"proxy.wait_limit": "60s"}
+# Seconds between steps. The end of a statement is not observable, because its reply is held and the agent is frozen.
+STEP_INTERVAL = 1
+CONTROL_READ = "TABLE control"
 # An index, and a condition on it that selects the ids 151 to 154.
 INDEXES = [
     ("btree (number)", "number BETWEEN 151 AND 154"),
@@ -121,7 +123,7 @@ RELATED_LOCKING_READS = [
     " THEN UPDATE SET number = 0 RETURNING md5(body)",
 ]
 
-table_counter, marker_counter = itertools.count(), itertools.count()
+table_counter = itertools.count()
 
 
 def generate_reads(generator, index_condition):
@@ -159,14 +161,9 @@ def generate_related_scenarios(generator):
         yield CREATE_RELATED_TABLES, change, [[generator.choice(cleanups)], [generator.choice(cleanups)], reads, reads]
 
 
-def wait_for_statements(cluster, markers):
-    """Replies are held, so only the compute's log shows that a statement has finished."""
-    deadline = time.monotonic() + STEP_TIMEOUT
-    while markers and time.monotonic() < deadline:
-        time.sleep(0.05)
-        log = "".join(path.read_text(errors="replace") for path in cluster.list_compute_log_paths())
-        if finished_markers := markers & set(re.findall(r"/\* \d+:\d+ \*/", log)):
-            markers, deadline = markers - finished_markers, time.monotonic() + STEP_TIMEOUT
+def is_maintenance(statement):
+    """VACUUM and DDL stamp pages of pg_class, which then hold most replies, also those about other tables."""
+    return statement.startswith("VACUUM") or statement in BLOCKING_STATEMENTS
 
 
 def read_reply(connection):
@@ -181,9 +178,10 @@ def read_reply(connection):
 
 @pytest.mark.parametrize("seed", range(SEED_COUNT))
 @pytest.mark.parametrize("generate_cases", [generate_scenarios, generate_related_scenarios])
-def test_released_replies_agree_with_the_surviving_history(shared_cluster, generate_cases, seed):
+@pytest.mark.parametrize("has_maintenance", [True, False])
+def test_released_replies_agree_with_the_surviving_history(shared_cluster, generate_cases, has_maintenance, seed):
     url = shared_cluster.get_url(admin=True)
-    options = "-c log_min_duration_statement=0 -c jit=off -c min_parallel_index_scan_size=0"
+    options = "-c jit=off -c min_parallel_index_scan_size=0"
     options += " -c enable_seqscan=off -c enable_indexscan=off -c enable_bitmapscan=off"
     with contextlib.ExitStack() as stack:
 
@@ -193,30 +191,39 @@ def test_released_replies_agree_with_the_surviving_history(shared_cluster, gener
         client, writers, requests_by_step = connect(), [], {}
         for extension in ("bloom", "pg_buffercache", "pg_prewarm"):
             client.execute(f"CREATE EXTENSION IF NOT EXISTS {extension}")
-        markers = (f"/* {seed}:{number} */" for number in marker_counter)
+        client.execute("CREATE TABLE IF NOT EXISTS control AS SELECT 1 AS id")
         for definition, change, steps in generate_cases(random.Random(seed)):
             table = f"items_{next(table_counter)}"
             client.execute(definition.replace("$table", table))
-            writers.append((connect(), next(markers), change.replace("$table", table)))
+            writers.append((connect(), change.replace("$table", table)))
             for step_index, statements in enumerate(steps):
                 requests_by_step.setdefault(step_index, []).extend(
-                    (connect(), next(markers), statement.replace("$table", table)) for statement in statements
+                    (connect(), statement.replace("$table", table))
+                    for statement in statements
+                    if has_maintenance or not is_maintenance(statement)
                 )
             # An index build bypasses shared buffers, and a later read of its pages could wait for the flush.
             client.execute(f"SELECT pg_prewarm(oid) FROM pg_class WHERE relkind = 'i' AND oid > '{table}'::regclass")
-        for writer, _, change in writers:
+        for writer, change in writers:
             writer.execute(f"BEGIN; {change}")
-        xids = [get_value(writer, "SELECT pg_current_xact_id()") for writer, _, _ in writers]
+        xids = [get_value(writer, "SELECT pg_current_xact_id()") for writer, _ in writers]
         term = get_value(client, "SELECT baton.get_term()")
+        client.execute(CONTROL_READ)
 
         with stall_log(shared_cluster) as postmaster_pid:
-            for requests in [[(writer, marker, "COMMIT") for writer, marker, _ in writers], *requests_by_step.values()]:
-                for connection, marker, statement in requests:
-                    send_query(connection, f"{marker} {statement}")
-                wait_for_statements(shared_cluster, {marker for _, marker, _ in requests})
-            released_replies = [
+            for writer, _ in writers:
+                send_query(writer, "COMMIT")
+            time.sleep(STEP_INTERVAL)
+            send_query(client, CONTROL_READ)
+            assert has_result(client, 30), "the stall holds every reply, so the run checks nothing"
+            released_replies = [(CONTROL_READ, read_reply(client))]
+            for requests in requests_by_step.values():
+                for connection, statement in requests:
+                    send_query(connection, statement)
+                time.sleep(STEP_INTERVAL)
+            released_replies += [
                 (statement, read_reply(connection))
-                for connection, _, statement in itertools.chain(*requests_by_step.values())
+                for connection, statement in itertools.chain(*requests_by_step.values())
                 if has_result(connection, 0)
             ]
             kill_tree(postmaster_pid)
@@ -226,7 +233,7 @@ def test_released_replies_agree_with_the_surviving_history(shared_cluster, gener
         shared_cluster.wait_for_primary(above_term=term)
         client = connect()
         assert {get_value(client, f"SELECT pg_xact_status('{xid}')") for xid in xids} == {"aborted"}
-        assert released_replies, "no reply was released, so the run checks nothing"
+        assert has_maintenance or len(released_replies) > 1, "no generated reply was released"
         for statement, reply in released_replies:
             send_query(client, statement)
             assert reply == read_reply(client), statement
