@@ -8,8 +8,8 @@ succeeded with the state before that commit: 0 of 101 rows. With a clock that wa
 **Cause.** A restore point ends before the first transaction record with a later time, and PostgreSQL took that time from the local clock.
 
 **Fix.** Each agent reads the clocks of all nodes (`src/node/clock_monitor.cc`) and gives its primaries their median as an offset from the
-monotonic clock, so a step of the wall clock has no effect. A commit, abort or prepare record has the local time only if that is within 5 s
-of the median, and otherwise the median's lower bound (patch 37). Neither a start nor a commit waits. `now()` stays local, and the tolerance
+monotonic clock, so a step of the wall clock dates no commit. A commit, abort or prepare record has the local time only if that is within 5 s
+of the median, and otherwise the median's lower bound (patch 37). No start waits. `now()` stays local, and the tolerance
 keeps `clock_timestamp()` ordered with commits on a machine whose clock is only imprecise.
 
 **Rejected.** A refusal at the restore. The WAL does not tell whether one record is late or its successors are early, and no time in the
@@ -20,9 +20,7 @@ primary's commits while another was frozen, or ran 0.2.0. A node without a readi
 
 **Remainder.** Existing WAL keeps its times, and nodes of 0.2.0 report no time. Without a majority against it, a wrong local clock counts.
 
-**Open regression.** After a step of all clocks, as at the end of a system suspend, commits keep the earlier time for about 2 s, so a restore point in that step includes
-them (`test_commit_after_a_step_of_all_clocks_has_the_new_time` in `tests/known_issues`). A primary cannot tell that step from one of its own clock, which spoiled every restore
-point for as long as the step was. `CLOCK_BOOTTIME` would cover a suspend, but not every pause of a virtual machine.
+**Regression.** This fix [backdated commits after a step of all clocks](step-of-all-clocks-backdates-commits.md).
 
 **Cost.** Each agent and page server keeps a connection to every node, and sends at most 20 probes per second. A change of the median by
 more than 100 ms reloads each primary's configuration.

@@ -58,6 +58,8 @@ StatusOr<std::string> start_cluster(const std::filesystem::path& directory, cons
 void add_address_options(CLI::App& command, UpOptions& options);
 /// Adds the options of `tenant create` that describe the tenant.
 void add_creation_options(CLI::App* command, proto::TenantOptions& options, uint32_t& shard_count);
+/// Returns `options` as the arguments of an API request.
+StatusOr<cluster_status::Json> encode_options(const proto::TenantOptions& options);
 /// Returns what `baton status --json` prints. After `catalog_error`, it has no tenant and no registered node.
 cluster_status::Json make_status_document(ClusterClient& cluster, Status* catalog_error = nullptr);
 

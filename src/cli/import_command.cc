@@ -434,6 +434,15 @@ Status update_tenant(ClusterClient& cluster, const proto::TenantRecord& tenant, 
   return api.run_operation("PATCH", make_tenant_path(tenant.name()), options).status();
 }
 
+/// Unlike a CreateTenantRequest, the API takes a duration, which the controller adds to the cluster's time.
+Status set_expiry(ClusterClient& cluster, const proto::TenantRecord& tenant, int64_t expires_at_us) {
+  if (expires_at_us == 0) return OkStatus();
+  proto::TenantOptions options;
+  options.set_expires_at_us(expires_at_us);
+  ASSIGN_OR_RETURN(const Json arguments, encode_options(options));
+  return update_tenant(cluster, tenant, arguments);
+}
+
 /// Makes the values of the source's server settings of the tenant, so that `tenant set` can change them.
 Status copy_server_settings(ClusterClient& cluster, const ImportStream& stream,
                             const proto::TenantRecord& tenant) {
@@ -459,6 +468,8 @@ StatusOr<proto::TenantRecord> create_tenant(ClusterClient& cluster, const Source
   *creation.mutable_options() = options.tenant_options;
   // A failure or --check purges the tenant.
   creation.mutable_options()->clear_is_protected();
+  // This time is by the local clock; see set_expiry.
+  creation.mutable_options()->clear_expires_at_us();
   creation.set_shard_count(options.shard_count);
   RETURN_IF_ERROR(add_source_extensions(source_database, *creation.mutable_options()));
   if (options.follows_source) (*creation.mutable_options()->mutable_settings())["wal_level"] = "logical";
@@ -479,6 +490,7 @@ Status create_copy(ClusterClient& cluster, ImportStream& stream, const ImportOpt
   stream.slot_name = make_import_slot_name(TimelineId(tenant->timeline()));
   bool may_have_slot = false;
   const Status status = run_interruptibly([&] {
+    RETURN_IF_ERROR(set_expiry(cluster, *tenant, options.tenant_options.expires_at_us()));
     RETURN_IF_ERROR(wait_until_serving(cluster, *tenant));
     ASSIGN_OR_RETURN(stream.tenant_url, make_import_url(cluster, *tenant));
     ASSIGN_OR_RETURN(const RoleScripts role_scripts,

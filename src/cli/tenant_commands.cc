@@ -176,24 +176,6 @@ StatusOr<std::string> resolve_point(ApiClient& api, const std::string& name, con
   return absl::FormatTime("%E4Y-%m-%dT%R:%E6SZ", absl::FromUnixMicros(*time_us), absl::UTCTimeZone());
 }
 
-StatusOr<Json> encode_options(const proto::TenantOptions& options) {
-  google::protobuf::util::JsonPrintOptions format;
-  format.preserve_proto_field_names = true;
-  std::string text;
-  if (!proto::TenantOptions().ParseFromString(options.SerializeAsString()) ||
-      !google::protobuf::util::MessageToJsonString(options, &text, format).ok())
-    return absl::InvalidArgumentError("an option or a parameter is not valid UTF-8");
-  Json arguments = Json::parse(text);
-  // The controller adds the duration to the cluster's time, so that this machine's clock does not matter.
-  const int64_t seconds =
-      std::chrono::ceil<std::chrono::seconds>((options.expires_at_us() - get_unix_time_us()) * 1us).count();
-  if (options.expires_at_us() != 0 && seconds <= UINT32_MAX) {
-    arguments.erase("expires_at_us");
-    arguments["expires_in_seconds"] = std::max<int64_t>(seconds, 1);
-  }
-  return arguments;
-}
-
 /// With a cluster directory, the existing tenants need no controller.
 StatusOr<Json> fetch_tenants(ApiClient& api, bool lists_deleted) {
   if (lists_deleted || api.get_cluster() == nullptr)
@@ -401,6 +383,24 @@ Status split_tenant(ApiClient& api, const Arguments& arguments) {
 }
 
 }  // namespace
+
+StatusOr<Json> encode_options(const proto::TenantOptions& options) {
+  google::protobuf::util::JsonPrintOptions format;
+  format.preserve_proto_field_names = true;
+  std::string text;
+  if (!proto::TenantOptions().ParseFromString(options.SerializeAsString()) ||
+      !google::protobuf::util::MessageToJsonString(options, &text, format).ok())
+    return absl::InvalidArgumentError("an option or a parameter is not valid UTF-8");
+  Json arguments = Json::parse(text);
+  // The controller adds the duration to the cluster's time, so that this machine's clock does not matter.
+  const int64_t seconds =
+      std::chrono::ceil<std::chrono::seconds>((options.expires_at_us() - get_unix_time_us()) * 1us).count();
+  if (options.expires_at_us() != 0 && seconds <= UINT32_MAX) {
+    arguments.erase("expires_at_us");
+    arguments["expires_in_seconds"] = std::max<int64_t>(seconds, 1);
+  }
+  return arguments;
+}
 
 void add_creation_options(CLI::App* command, proto::TenantOptions& options, uint32_t& shard_count) {
   add_shards_option(command, shard_count);

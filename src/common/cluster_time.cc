@@ -19,6 +19,12 @@ int64_t to_monotonic_us(TimePoint time) { return time.time_since_epoch() / 1us; 
 
 }  // namespace
 
+int64_t read_local_clock_offset_us() { return get_unix_time_us() - to_monotonic_us(Clock::now()); }
+
+bool has_local_clock_stepped(int64_t local_offset_us) {
+  return std::abs(read_local_clock_offset_us() - local_offset_us) > kTransactionToleranceUs;
+}
+
 ClockOffset ClockOffset::from_reading(int64_t time_us, TimePoint start_time, TimePoint end_time) {
   return {.min_us = time_us - to_monotonic_us(end_time), .max_us = time_us - to_monotonic_us(start_time)};
 }
@@ -39,8 +45,8 @@ int64_t ClockOffset::select_transaction_time_us(int64_t local_time_us) const {
 
 bool ClockOffset::differs_from(const ClockOffset& other) const {
   const int64_t gap_us = std::max(min_us, other.min_us) - std::min(max_us, other.max_us);
-  return gap_us > kToleranceUs ||
-         std::max(std::abs(min_us - other.min_us), std::abs(max_us - other.max_us)) > kMaxReadingErrorUs;
+  return gap_us > kToleranceUs || std::max({std::abs(min_us - other.min_us), std::abs(max_us - other.max_us),
+                                            std::abs(local_us - other.local_us)}) > kMaxReadingErrorUs;
 }
 
 void set_node_clocks(std::vector<ClockOffset> offsets) {
@@ -50,6 +56,7 @@ void set_node_clocks(std::vector<ClockOffset> offsets) {
     median.emplace().min_us = offsets[(offsets.size() - 1) / 2].min_us;
     std::ranges::sort(offsets, {}, &ClockOffset::max_us);
     median->max_us = offsets[offsets.size() / 2].max_us;
+    median->local_us = read_local_clock_offset_us();
   }
   const std::lock_guard lock(median_mutex);
   median_offset = median;

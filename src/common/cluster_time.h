@@ -8,6 +8,14 @@
 /// The time on which most nodes agree, so that one machine's wrong clock does not order or end history.
 namespace baton {
 
+/// Returns the local Unix time minus the monotonic time.
+int64_t read_local_clock_offset_us();
+
+/// Returns whether the local clock has been stepped by more than 5 s since read_local_clock_offset_us
+/// returned `local_offset_us`. Only later readings show whether the other nodes' clocks have been stepped
+/// too.
+bool has_local_clock_stepped(int64_t local_offset_us);
+
 /// Bounds of a machine's Unix time minus the monotonic time of this process.
 struct ClockOffset {
   /// Of a machine whose time is unknown. It agrees with every local time.
@@ -26,6 +34,8 @@ struct ClockOffset {
 
   int64_t min_us = 0;
   int64_t max_us = 0;
+  /// Of a median: read_local_clock_offset_us() at its computation.
+  int64_t local_us = 0;
 };
 
 /// Replaces the clocks that get_cluster_time_us follows. Thread-safe.

@@ -26,21 +26,27 @@ class ClockMonitor {
     bool is_probed = false;
     /// Empty if the node is unreachable, or if its release reports no time.
     std::optional<ClockOffset> offset;
+    /// At the start of the probe.
+    int64_t local_offset_us = 0;
   };
 
   Task<> probe_periodically(std::string node_id) {
     while (const catalog::NodePtr record = node_.catalog->find_node(node_id)) {
       const TimePoint start_time = Clock::now();
+      const int64_t local_offset_us = read_local_clock_offset_us();
       const auto status = co_await client_.call<proto::NodeStatus>(
           record->node().address(), proto::GetNodeStatusRequest(), kProbeTimeout);
-      Reading& reading = readings_[node_id] = {.is_probed = true};
+      Reading& reading = readings_[node_id] = {.is_probed = true, .local_offset_us = local_offset_us};
       // A timeout does not bound the duration of a call during which this process was frozen.
       if (const TimePoint now = Clock::now();
           status.ok() && status->time_us() != 0 && now - start_time <= kProbeTimeout)
         reading.offset = ClockOffset::from_reading(status->time_us(), start_time, now);
       compare_clocks();
-      co_await sleep_for(
-          std::max<Duration>(kMinProbeInterval, kProbeIntervalPerNode * std::ssize(readings_)));
+      // Commits wait for the probes that follow a step of the local clock.
+      const TimePoint probe_time = Clock::now() + kProbeIntervalPerNode * std::ssize(readings_);
+      do {
+        co_await sleep_for(kMinProbeInterval);
+      } while (Clock::now() < probe_time && !has_local_clock_stepped(local_offset_us));
     }
     readings_.erase(node_id);
   }
@@ -50,6 +56,7 @@ class ClockMonitor {
     size_t answer_count = 0;
     bool has_probed_all = true;
     for (const auto& [node_id, reading] : readings_) {
+      if (reading.offset && has_local_clock_stepped(reading.local_offset_us)) return;
       // Only a majority of all nodes overrides the local clock, not one of those that have answered.
       offsets.push_back(reading.offset.value_or(ClockOffset::make_unbounded()));
       answer_count += reading.offset ? 1 : 0;

@@ -12,13 +12,17 @@ SOURCE_PATH = Path(__file__).with_name("clock_offset.c")
 PRELOAD_ENVIRONMENT = CLIENT_ENVIRONMENT | {"ASAN_OPTIONS": "verify_asan_link_order=0"}
 
 
-def restart_with_clock_offset(cluster, node_id, offset_seconds):
+def make_clock_environment(cluster, offset_seconds):
     library = cluster.directory / "clock_offset.so"
     if not library.exists():
         run_program("cc", "-shared", "-fPIC", "-o", library, SOURCE_PATH)
-    environment = {"LD_PRELOAD": str(library), "CLOCK_OFFSET_SECONDS": str(offset_seconds)}
+    return PRELOAD_ENVIRONMENT | {"LD_PRELOAD": str(library), "CLOCK_OFFSET_SECONDS": str(offset_seconds)}
+
+
+def restart_with_clock_offset(cluster, node_id, offset_seconds):
+    environment = make_clock_environment(cluster, offset_seconds)
     cluster.stop_node(node_id)
-    cluster.run("node", "start", node_id, env=PRELOAD_ENVIRONMENT | environment)
+    cluster.run("node", "start", node_id, env=environment)
     cluster.wait_until_up(node_id)
 
 

@@ -422,10 +422,13 @@ void Compute::queue_changed_files() {
 bool Compute::update_clock_offset() {
   const std::optional<ClockOffset> offset = find_cluster_clock_offset();
   if (is_replica() || spec_.is_placeholder() || !offset ||
-      !offset->differs_from({.min_us = spec_.min_clock_offset_us(), .max_us = spec_.max_clock_offset_us()}))
+      !offset->differs_from({.min_us = spec_.min_clock_offset_us(),
+                             .max_us = spec_.max_clock_offset_us(),
+                             .local_us = spec_.local_clock_offset_us()}))
     return false;
   spec_.set_min_clock_offset_us(offset->min_us);
   spec_.set_max_clock_offset_us(offset->max_us);
+  spec_.set_local_clock_offset_us(offset->local_us);
   return true;
 }
 

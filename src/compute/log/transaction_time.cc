@@ -17,19 +17,34 @@ extern "C" {
 namespace baton::compute {
 namespace {
 
+/// The agent needs up to 2.5 s for its probes and the reload, so only a stalled agent causes this timeout.
+constexpr Duration kClockReadingTimeout = 8s;
+
 /// A backend rereads the spec only between statements.
 struct SharedClockOffset {
   std::atomic<int64_t> min_us = get_spec().min_clock_offset_us();
   std::atomic<int64_t> max_us = get_spec().max_clock_offset_us();
+  /// Written last and read first, so that the bounds are at least as new.
+  std::atomic<int64_t> local_us = get_spec().local_clock_offset_us();
 };
 
 SharedClockOffset* shared_offset = nullptr;
 
-TimestampTz correct_transaction_time(TimestampTz local_time) {
+TimestampTz select_transaction_time(TimestampTz local_time) {
   const ClockOffset offset{.min_us = shared_offset->min_us, .max_us = shared_offset->max_us};
   if (offset.min_us == 0 || offset.max_us == 0) return local_time;
   return offset.select_transaction_time_us(local_time + wal::kPostgresEpochUnixTimeUs) -
          wal::kPostgresEpochUnixTimeUs;
+}
+
+TimestampTz correct_transaction_time(TimestampTz local_time) {
+  if (select_transaction_time(local_time) == local_time) return local_time;
+  // Readings from before a step of the local clock do not show whether that clock is wrong.
+  for (const TimePoint deadline = Clock::now() + kClockReadingTimeout;
+       shared_offset->local_us != 0 && has_local_clock_stepped(shared_offset->local_us) &&
+       Clock::now() < deadline;)
+    pg_usleep(10'000);
+  return select_transaction_time(GetCurrentTimestamp());
 }
 
 }  // namespace
@@ -42,6 +57,7 @@ void init_transaction_time() {
 void update_clock_offset() {
   shared_offset->min_us = get_spec().min_clock_offset_us();
   shared_offset->max_us = get_spec().max_clock_offset_us();
+  shared_offset->local_us = get_spec().local_clock_offset_us();
 }
 
 }  // namespace baton::compute

@@ -8,8 +8,10 @@ from datetime import datetime, timezone
 
 import pytest
 
-from support.clocks import restart_with_adjustable_clock, restart_with_clock_offset
+from support.api import ApiClient
+from support.clocks import make_clock_environment, restart_with_adjustable_clock, restart_with_clock_offset
 from support.holding_relay import HoldingRelay
+from support.imports import start_source
 from support.items import create_item_tenant, insert_item, list_items, run_sql
 from support.namespaces import needs_namespaces
 from support.page_store import get_timeline, list_objects
@@ -65,6 +67,25 @@ def test_primarys_clock_changes_no_restore_point(cluster, offset_seconds, is_wro
     ):
         cluster.run("tenant", "branch", "shop", name, "--at", restore_time)
         assert list_items(cluster.get_url(name)) == expected_items
+
+
+@needs_namespaces
+def test_commit_after_a_step_of_all_clocks_has_the_new_time(new_cluster):
+    cluster = new_cluster
+    cluster.start("--pageservers=1", "--agents=1")
+    node_ids = ["keeper-1", "keeper-2", "keeper-3", "pageserver-1", "agent-1", "proxy-1", "controller-1"]
+    offsets = [restart_with_adjustable_clock(cluster, node_id, -DAY_SECONDS) for node_id in node_ids]
+    time.sleep(2 * MAX_PROBE_SECONDS)
+    url = create_item_tenant(cluster, "shop")
+    insert_item(url, 1)
+
+    for offset in offsets:
+        offset.value = 0
+    restore_time = run_sql(url, "SELECT clock_timestamp()::text")
+    run_sql(url, "DELETE FROM item")
+    time.sleep(2 * MAX_PROBE_SECONDS)
+    cluster.run("tenant", "branch", "shop", "trial", "--at", restore_time)
+    assert list_items(cluster.get_url("trial")) == [1]
 
 
 def test_minority_of_the_nodes_dates_no_commit_while_others_are_down(new_cluster):
@@ -142,6 +163,15 @@ def test_controllers_clock_neither_ends_nor_reorders_history(cluster, first_offs
     cluster.run("tenant", "delete", "reused")
     cluster.run("tenant", "undelete", "--id", deleted["id"])
     assert list_items(cluster.get_url("reused")) == [1]
+
+
+def test_commands_clock_does_not_shorten_the_expiry_of_an_import(cluster):
+    with start_source(cluster) as depot:
+        start_time = time.time()
+        cluster.run(*depot.make_arguments("import", "--expires=2h"), env=make_clock_environment(cluster, -3600))
+
+        expiry_text = ApiClient(cluster, "read").fetch_result("GET", "/v1/tenants/depot")["expires_at"]
+        assert abs(datetime.fromisoformat(expiry_text).timestamp() - start_time - 7200) < 600
 
 
 def test_agents_clock_at_the_creation_hides_no_restore_point(cluster):
