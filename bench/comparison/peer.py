@@ -87,6 +87,14 @@ class PeerSystem:
 
     def start_system(self) -> str:
         """Returns the URL for this machine's clients."""
+        self.start_servers()
+        url = self.deployment.make_url("app:app", "postgres")
+        if self.machines.is_client:
+            self.start_proxy()
+            wait_until(lambda: run_sql(url, "-c", "SELECT 1"), "the peer's proxy")
+        return url
+
+    def start_servers(self) -> None:
         # The server's user may be unable to read the checkout.
         shutil.copytree(self.deployment.options.installation / "postgres", self.directory / "postgres")
         shutil.chown(self.directory, "nobody")
@@ -105,11 +113,6 @@ class PeerSystem:
         if self.machines.is_primary and self.standby_hosts:
             statement = "ALTER SYSTEM SET synchronous_standby_names = 'ANY 1 (*)'"
             run_sql(self.primary_url, "-c", statement, "-c", "SELECT pg_reload_conf()")
-        url = self.deployment.make_url("app:app", "postgres")
-        if self.machines.is_client:
-            self.start_proxy()
-            wait_until(lambda: run_sql(url, "-c", "SELECT 1"), "the peer's proxy")
-        return url
 
     def get_primary_pid(self) -> int:
         return int((self.directory / "primary/postmaster.pid").read_text().split()[0])

@@ -11,6 +11,7 @@ from pathlib import Path
 TICKS_PER_SECOND = os.sysconf("SC_CLK_TCK")
 PROCESS_GROUPS = {
     "proposer": "baton proposer",
+    "gateway": "baton gateway",
     "replication": "walsender|walreceiver|startup",
     "postgres": "^postgres|/postgres ",
     **{role: f"serve {role}" for role in ("keeper", "pageserver", "agent", "proxy", "controller", "blob")},

@@ -54,15 +54,20 @@ def parse_log(log_path: Path, kinds: list[str], warmup_end: float, seconds: int)
     return result
 
 
+def make_command(load: Load, log_directory: str) -> list[str]:
+    """Returns pgbench's command without the duration and the URL. Each thread writes one file in log_directory."""
+    command = ["pgbench", "-n", "-Mprepared", "-l", f"--log-prefix={log_directory}/log", *load.pgbench_options]
+    command += [f"-c{load.client_count}", f"-j{min(load.client_count, MAX_THREAD_COUNT)}"]
+    command += [f"--random-seed={random.randrange(1, 10**6)}"]
+    return command + [f"-f{script}" for script in load.scripts.values()] + [f"-R{load.rate}"] * (load.rate > 0)
+
+
 def run_load(url: str, load: Load, warmup_seconds: int, seconds: int) -> LoadResult:
     # pgbench starts its schedule before it connects, which would otherwise dominate p99.
     warmup_end = time.time() + warmup_seconds
     kinds = list(load.scripts)
     with tempfile.TemporaryDirectory(dir="/dev/shm") as log_directory:
-        command = ["pgbench", "-n", "-Mprepared", "-l", f"--log-prefix={log_directory}/log", *load.pgbench_options]
-        command += [f"-c{load.client_count}", f"-j{min(load.client_count, MAX_THREAD_COUNT)}"]
-        command += [f"-T{warmup_seconds + seconds}", f"--random-seed={random.randrange(1, 10**6)}"]
-        command += [f"-f{script}" for script in load.scripts.values()] + [f"-R{load.rate}"] * (load.rate > 0)
+        command = [*make_command(load, log_directory), f"-T{warmup_seconds + seconds}"]
         result = LoadResult(subprocess.run([*command, url], stdout=subprocess.DEVNULL).returncode == 0)
         result.latencies_ms = {kind: defaultdict(list) for kind in kinds}
         # Ten minutes at the peak log 45 million lines, and the system under test is idle until they are parsed.
