@@ -130,6 +130,8 @@ def test_audit_log_names_the_role_and_the_session_survives_a_swap(shared_cluster
         connection.execute("CREATE TABLE parcel (id int)")
         shared_cluster.swap("audited")
         connection.execute("DROP TABLE parcel")
+    # The agent copies the log asynchronously.
+    wait_until(lambda: "DROP TABLE" in shared_cluster.read_tenant_log("audited"), "the entry of DROP TABLE")
     lines = [line for line in shared_cluster.read_tenant_log("audited").splitlines() if "AUDIT" in line]
     assert any("app@audited" in line and "DROP TABLE,TABLE,public.parcel" in line for line in lines)
     assert not any("baton_agent" in line for line in lines)

@@ -13,6 +13,8 @@ from support.processes import find_processes, kill_tree, send_signal
 from support.storage import get_value
 from support.waiting import wait_until
 
+# After a stall that exceeds these timeouts, an agent that resumes would replace the primary.
+SHARED_NODE_OPTIONS = {"keeper.silence_timeout": "60s", "agent.hang_timeout": "60s"}
 # A reply that was wrongly released arrives within this many seconds.
 HOLD_TIME = 0.2
 SEQUENTIAL_SCAN = "SELECT count(*) FROM items WHERE id + 0 = 1"
@@ -20,6 +22,12 @@ INDEX_SCAN = "SELECT count(value) FROM items WHERE id = 1"
 PARALLEL_SCAN = "SELECT count_in_worker()"
 PRUNE = "VACUUM (INDEX_CLEANUP off, TRUNCATE off) items"
 VACUUM = "VACUUM (INDEX_CLEANUP on, TRUNCATE off) items"
+
+
+@pytest.fixture(scope="module", autouse=True)
+def disable_autovacuum(shared_cluster):
+    """During a stall, a worker would keep its locks on catalogs, and could stamp their pages."""
+    shared_cluster.run("tenant", "set", "main", "autovacuum=off")
 
 
 @pytest.fixture

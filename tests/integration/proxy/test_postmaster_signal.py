@@ -36,7 +36,7 @@ def test_request_of_a_killed_backend_is_repeated_although_the_postmaster_reacts_
         postmaster = psutil.Process(tenant["primary"]["pid"])
         send_query(connection, f"SELECT pg_sleep((baton.get_term() = {tenant['term']})::int * 600)")
         wait_for_event(observer, connection, "PgSleep")
-        (backend,) = find_processes(postmaster.pid, " SELECT")
+        (backend,) = find_processes(postmaster.pid, " app main .* SELECT")
         postmaster.suspend()
         try:
             backend.kill()

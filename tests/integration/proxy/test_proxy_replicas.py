@@ -99,8 +99,10 @@ def test_session_of_lost_replica_waits_for_a_lagging_one_instead_of_going_backwa
         if any(entry.laddr.port == port for entry in psutil.Process(replica["pid"]).connections())
     ]
 
-    send_query(reader, "SELECT value, current_setting('work_mem') FROM register, pg_sleep(1)")
-    cluster.kill_node(agent_id)
+    agent_pid = cluster.get_node(agent_id)["pid"]
+    sleep = f"pg_sleep((inet_server_port() = {port})::int * 600)"
+    send_query(reader, f"SELECT value, current_setting('work_mem') FROM register, {sleep}")
+    kill_trees([agent_pid])
     assert not has_result(reader, timeout=2)
     lagging.execute("SELECT pg_wal_replay_resume()")
     result = read_result(reader)

@@ -90,7 +90,7 @@ def test_connections_to_frozen_and_replaced_primary_get_answers_of_its_successor
 def test_every_kind_of_reply_is_held_until_a_quorum_answers(register_cluster):
     cluster = register_cluster
     readers = open_readers(cluster.get_url())
-    frozen_keepers = freeze_node(cluster, "keeper-1") + freeze_node(cluster, "keeper-2")
+    frozen_keepers = [process for node in cluster.list_nodes("keeper")[:2] for process in freeze_tree(node["pid"])]
     for connection, send_request in readers.values():
         send_request(connection)
     for kind, (connection, _) in readers.items():

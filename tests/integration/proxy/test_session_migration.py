@@ -1,5 +1,6 @@
 """What each kind of session sees when its compute is replaced."""
 
+import contextlib
 import os
 import signal
 from concurrent.futures import ThreadPoolExecutor
@@ -12,6 +13,7 @@ from faults.network import run_command
 from support import wire
 from support.computes import pin_backend
 from support.libpq_requests import has_result, read_error, read_idle_error, read_result, send_query
+from support.links import connect_through
 from support.namespaces import needs_namespaces, run_in_namespaces
 from support.processes import find_processes, freeze_tree, kill_tree, resume_processes, send_signal
 from support.waiting import wait_until
@@ -207,20 +209,25 @@ def test_listener_loses_no_notification_in_planned_swaps(shared_cluster):
 
 @needs_namespaces
 def test_sessions_outlive_broken_link_to_live_compute():
-    with run_in_namespaces(proxy=1) as cluster:
+    with run_in_namespaces() as cluster, contextlib.ExitStack() as stack:
         cluster.create_tenant("main")
-        cluster.query("CREATE TABLE item (name text); CREATE SEQUENCE attempt")
+        blocker = stack.enter_context(connect_through(cluster, "proxy-2", "main"))
+        blocker.execute("CREATE TABLE item (name text); CREATE SEQUENCE attempt; SELECT pg_advisory_lock(1)")
         tenant = cluster.wait_for_primary()
         proxy_host, agent_host = cluster.hosts["proxy-1"], cluster.hosts[tenant["primary"]["agent"]]
-        committed, interrupted, in_transaction = (cluster.connect() for _ in range(3))
+        committed, interrupted, in_transaction = (
+            stack.enter_context(connect_through(cluster, "proxy-1", "main")) for _ in range(3)
+        )
         in_transaction.execute("BEGIN; INSERT INTO item VALUES ('lost')")
         send_query(interrupted, "INSERT INTO item SELECT 'interrupted' FROM pg_sleep(600 * (2 - nextval('attempt')))")
         wait_for_event(cluster, interrupted, "PgSleep")
-        send_query(committed, "INSERT INTO item SELECT 'committed' FROM pg_sleep(1)")
-        wait_for_event(cluster, committed, "PgSleep")
+        send_query(committed, "INSERT INTO item SELECT 'committed' FROM pg_advisory_xact_lock(1)")
+        wait_for_event(cluster, committed, "advisory")
 
         cluster.network.drop_packets("replies", [([tenant["primary"]["agent"]], ["proxy-1"])])
-        assert not has_result(committed, timeout=1.5)
+        blocker.execute("SELECT pg_advisory_unlock(1)")
+        wait_until(lambda: blocker.execute("TABLE item").fetchall(), "the commit")
+        assert not has_result(committed, timeout=0.5)
         rule = f"ip saddr {proxy_host} ip daddr {agent_host} meta l4proto tcp counter reject with tcp reset"
         chain = f"chain links {{ type filter hook forward priority 0; {rule}; }}"
         run_command("nft", "-f", "-", script=f"table ip resets {{\n{chain}\n}}\n")

@@ -36,7 +36,9 @@ STATEMENTS = {
 @pytest.fixture(scope="module")
 def observer(shared_cluster):
     """Each statement's log message checks for interrupts after the commit."""
-    shared_cluster.run("tenant", "set", "main", "max_prepared_transactions=20", "log_min_duration_statement=0")
+    # During a stall, an autovacuum worker would keep its locks on catalogs, and its database in use.
+    settings = ["max_prepared_transactions=20", "log_min_duration_statement=0", "autovacuum=off"]
+    shared_cluster.run("tenant", "set", "main", *settings)
     with shared_cluster.connect(admin=True) as connection:
         yield connection
 
