@@ -20,7 +20,8 @@
 #include "compute/spec.h"
 #include "compute/sql/lost_transaction.h"
 
-#include "compute/postgres_api.h"
+// It includes PostgreSQL's headers.
+#include "compute/session/session_registry.h"
 
 extern "C" {
 #include "access/xact.h"
@@ -159,18 +160,15 @@ void answer_get_login() {
 }
 
 void set_client_address(const proto::link::OpenSession& request) {
-  static std::string host;
-  static std::string port;
-  host = request.client_host().empty() ? "127.0.0.1" : request.client_host();
-  port = std::to_string(request.client_port());
-  MyProcPort->remote_host = host.data();
-  MyProcPort->remote_port = port.data();
+  const std::string host = request.client_host().empty() ? "127.0.0.1" : request.client_host();
+  const std::string port = std::to_string(request.client_port());
   const addrinfo hints = {.ai_flags = AI_NUMERICHOST | AI_NUMERICSERV, .ai_socktype = SOCK_STREAM};
   addrinfo* address = nullptr;
   if (getaddrinfo(host.c_str(), port.c_str(), &hints, &address) != 0) return;
   std::memcpy(&MyProcPort->raddr.addr, address->ai_addr, address->ai_addrlen);
   MyProcPort->raddr.salen = address->ai_addrlen;
   freeaddrinfo(address);
+  session::set_remote_host_and_port();
 }
 
 void open_claimed_session() {

@@ -22,6 +22,7 @@ extern "C" {
 #include "libpq/crypt.h"
 #include "libpq/libpq-be.h"
 #include "pgstat.h"
+#include "postmaster/postmaster.h"
 #include "storage/lmgr.h"
 #include "storage/procarray.h"
 #include "utils/acl.h"
@@ -233,6 +234,11 @@ void set_system_user() {
 void run_login(std::span<const Entry> startup_parameters) {
   SetCurrentStatementStartTimestamp();
   run_in_transaction([&] {
+    if (Log_connections) {
+      ereport(LOG, errmsg("connection authorized: user=%s database=%s",
+                          GetUserNameFromId(GetAuthenticatedUserId(), /*noerr=*/false),
+                          NameStr(read_database().datname)));
+    }
     check_connection_limits();
     check_database_collation_version();
     // The role may have been renamed or altered since this backend started.

@@ -1,6 +1,8 @@
 #include <absl/container/flat_hash_set.h>
+#include <netdb.h>
 
 #include <algorithm>
+#include <array>
 #include <atomic>
 #include <csignal>
 
@@ -331,11 +333,22 @@ void report_identity(ChangeVisitor visit_change, ReportMode mode) {
   visit_change(make_key(EntryKind::kIdentity), view_bytes(entry));
 }
 
+void set_remote_host_and_port() {
+  static std::array<char, NI_MAXHOST> host;
+  static std::array<char, NI_MAXSERV> port;
+  if (getnameinfo(reinterpret_cast<const sockaddr*>(&MyProcPort->raddr.addr), MyProcPort->raddr.salen,
+                  host.data(), host.size(), port.data(), port.size(), NI_NUMERICHOST | NI_NUMERICSERV) != 0)
+    host.front() = port.front() = '\0';
+  MyProcPort->remote_host = host.data();
+  MyProcPort->remote_port = port.data();
+}
+
 void show_session_activity() {
   const SessionIdentity& identity = attached_session->identity;
   const IdleActivity& activity = attached_session->activity;
   MyProc->sessionPid = identity.pid;
   copy_client_address(identity, MyProcPort->raddr);
+  set_remote_host_and_port();
 
   PgBackendStatus* status = MyBEEntry;
   PGSTAT_BEGIN_WRITE_ACTIVITY(status);

@@ -22,6 +22,8 @@ void unregister_session(const StoredSession& session);
 
 void report_identity(ChangeVisitor visit_change, ReportMode mode);
 
+/// Derives the client's address for the server log from MyProcPort->raddr.
+void set_remote_host_and_port();
 /// Shows this backend as the attached session.
 void show_session_activity();
 /// Saves the activity of the attached session, if there is one, and hides this backend.

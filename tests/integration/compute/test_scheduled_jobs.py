@@ -1,25 +1,32 @@
 """pg_cron's jobs are independent of each other, and run as they would in a client's session."""
 
 import contextlib
+import time
 
 import pytest
 
+from support.clocks import restart_with_adjustable_clock
 from support.computes import crash_primary
 from support.extensions import build_extensions
+from support.namespaces import needs_namespaces
 from support.waiting import wait_until
+
+
+def create_job_tenant(cluster):
+    """Returns a function that runs a statement as the superuser of a tenant with pg_cron and the table tick."""
+
+    def run_query(statement, parameters=None):
+        return cluster.query(statement, parameters, name="jobs", admin=True)
+
+    build_extensions()
+    cluster.create_tenant("jobs", "--extension=pg_cron", settings={"shared_buffers": "16MB"})
+    run_query("CREATE EXTENSION pg_cron; CREATE TABLE tick (id int)")
+    return run_query
 
 
 @pytest.fixture
 def query_jobs(shared_cluster):
-    """Returns a function that runs a statement as the superuser of a tenant with pg_cron and the table tick."""
-
-    def run_query(statement, parameters=None):
-        return shared_cluster.query(statement, parameters, name="jobs", admin=True)
-
-    build_extensions()
-    shared_cluster.create_tenant("jobs", "--extension=pg_cron", settings={"shared_buffers": "16MB"})
-    run_query("CREATE EXTENSION pg_cron; CREATE TABLE tick (id int)")
-    yield run_query
+    yield create_job_tenant(shared_cluster)
     shared_cluster.run("tenant", "delete", "jobs", "--purge")
 
 
@@ -140,3 +147,27 @@ def test_enabling_the_jobs_starts_a_suspended_tenant(shared_cluster, query_jobs)
         "a run without a client",
         timeout=30,
     )
+
+
+@needs_namespaces
+def test_job_runs_once_after_a_swap_to_a_clock_that_is_behind(cluster):
+    def wait_for_launcher():
+        [(job_id,)] = query_jobs("SELECT cron.schedule('1 seconds', 'SELECT')")
+        wait_for_run(query_jobs, job_id)
+        query_jobs("SELECT cron.unschedule(%s::bigint)", [job_id])
+
+    first_offset, second_offset = (restart_with_adjustable_clock(cluster, f"agent-{number}", 0) for number in (1, 2))
+    query_jobs = create_job_tenant(cluster)
+    cluster.run("tenant", "swap", "jobs", "--agent=agent-1")
+    schedule = time.strftime("%M %H * * *", time.gmtime(time.time() + 600))
+    [(daily_job_id,)] = query_jobs("SELECT cron.schedule(%s, 'INSERT INTO tick VALUES (1)')", [schedule])
+    wait_for_launcher()
+    first_offset.value = 660
+    assert wait_for_run(query_jobs, daily_job_id) == ("succeeded", "INSERT 0 1")
+
+    cluster.run("tenant", "swap", "jobs", "--agent=agent-2")
+    wait_for_launcher()
+    second_offset.value = 720
+    wait_for_launcher()
+
+    assert query_jobs("SELECT count(*) FROM cron.job_run_details WHERE jobid = %s", [daily_job_id]) == [(1,)]
