@@ -49,6 +49,11 @@ bool ClockOffset::differs_from(const ClockOffset& other) const {
                                             std::abs(local_us - other.local_us)}) > kMaxReadingErrorUs;
 }
 
+void NodeClock::update(std::optional<ClockOffset> reading, int64_t probe_local_offset_us) {
+  if (reading || has_local_clock_stepped(local_offset_us))
+    *this = {.offset = reading, .local_offset_us = probe_local_offset_us};
+}
+
 void set_node_clocks(std::vector<ClockOffset> offsets) {
   std::optional<ClockOffset> median;
   if (!offsets.empty()) {

@@ -38,6 +38,21 @@ struct ClockOffset {
   int64_t local_us = 0;
 };
 
+/// The latest reading of a node's clock. It outlasts the node's outage, because it is relative to the
+/// monotonic clock.
+struct NodeClock {
+  /// `reading` is empty after a failed probe. That discards the latest one only after a step of the local
+  /// clock, when the monotonic clock may have been suspended.
+  void update(std::optional<ClockOffset> reading, int64_t probe_local_offset_us);
+  /// Only a majority of all nodes overrides the local clock, not one of those that have answered.
+  [[nodiscard]] ClockOffset get_bounds() const { return offset.value_or(ClockOffset::make_unbounded()); }
+
+  /// Empty if the node has not answered, or if its release reports no time.
+  std::optional<ClockOffset> offset;
+  /// read_local_clock_offset_us() at the start of the probe that gave `offset`.
+  int64_t local_offset_us = 0;
+};
+
 /// Replaces the clocks that get_cluster_time_us follows. Thread-safe.
 void set_node_clocks(std::vector<ClockOffset> offsets);
 

@@ -24,10 +24,7 @@ class ClockMonitor {
  private:
   struct Reading {
     bool is_probed = false;
-    /// Empty if the node is unreachable, or if its release reports no time.
-    std::optional<ClockOffset> offset;
-    /// At the start of the probe.
-    int64_t local_offset_us = 0;
+    NodeClock clock;
   };
 
   Task<> probe_periodically(std::string node_id) {
@@ -36,11 +33,14 @@ class ClockMonitor {
       const int64_t local_offset_us = read_local_clock_offset_us();
       const auto status = co_await client_.call<proto::NodeStatus>(
           record->node().address(), proto::GetNodeStatusRequest(), kProbeTimeout);
-      Reading& reading = readings_[node_id] = {.is_probed = true, .local_offset_us = local_offset_us};
+      std::optional<ClockOffset> offset;
       // A timeout does not bound the duration of a call during which this process was frozen.
       if (const TimePoint now = Clock::now();
           status.ok() && status->time_us() != 0 && now - start_time <= kProbeTimeout)
-        reading.offset = ClockOffset::from_reading(status->time_us(), start_time, now);
+        offset = ClockOffset::from_reading(status->time_us(), start_time, now);
+      Reading& reading = readings_[node_id];
+      reading.is_probed = true;
+      reading.clock.update(offset, local_offset_us);
       compare_clocks();
       // Commits wait for the probes that follow a step of the local clock.
       const TimePoint probe_time = Clock::now() + kProbeIntervalPerNode * std::ssize(readings_);
@@ -56,10 +56,9 @@ class ClockMonitor {
     size_t answer_count = 0;
     bool has_probed_all = true;
     for (const auto& [node_id, reading] : readings_) {
-      if (reading.offset && has_local_clock_stepped(reading.local_offset_us)) return;
-      // Only a majority of all nodes overrides the local clock, not one of those that have answered.
-      offsets.push_back(reading.offset.value_or(ClockOffset::make_unbounded()));
-      answer_count += reading.offset ? 1 : 0;
+      if (reading.clock.offset && has_local_clock_stepped(reading.clock.local_offset_us)) return;
+      offsets.push_back(reading.clock.get_bounds());
+      answer_count += reading.clock.offset ? 1 : 0;
       has_probed_all &= reading.is_probed;
     }
     // The first replies come from this machine, whose clock may be the wrong one.

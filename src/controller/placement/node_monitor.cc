@@ -76,6 +76,7 @@ Task<> NodeMonitor::probe_node(std::string node_id) {
   const catalog::NodePtr record = node_.catalog->find_node(node_id);
   if (!record) co_return;
   const TimePoint start_time = Clock::now();
+  const int64_t local_offset_us = read_local_clock_offset_us();
   const auto status = co_await node_.client->call<proto::NodeStatus>(
       record->node().address(), proto::GetNodeStatusRequest(), kProbeTimeout);
   const auto entry = observations_.find(node_id);
@@ -95,9 +96,10 @@ Task<> NodeMonitor::probe_node(std::string node_id) {
   }
   observation.start_time = start_time;
   observation.end_time = now;
-  observation.clock_offset.reset();
+  std::optional<ClockOffset> clock_offset;
   if (status.ok() && status->time_us() != 0)
-    observation.clock_offset = ClockOffset::from_reading(status->time_us(), start_time, now);
+    clock_offset = ClockOffset::from_reading(status->time_us(), start_time, now);
+  observation.clock.update(clock_offset, local_offset_us);
   if (!has_compared_clocks_ || now >= comparison_time_ + kProbeInterval) compare_clocks();
 }
 
@@ -105,7 +107,7 @@ void NodeMonitor::compare_clocks() {
   std::vector<ClockOffset> offsets;
   bool has_probed_all = true;
   for (const auto& [node_id, observation] : observations_) {
-    if (observation.clock_offset) offsets.push_back(*observation.clock_offset);
+    offsets.push_back(observation.clock.get_bounds());
     has_probed_all &= observation.start_time != TimePoint();
   }
   set_node_clocks(std::move(offsets));

@@ -54,7 +54,7 @@ class NodeMonitor {
     /// When the probe that `health` reflects was sent, and when it ended.
     TimePoint start_time{};
     TimePoint end_time = Clock::now();
-    std::optional<ClockOffset> clock_offset;
+    NodeClock clock;
 
     [[nodiscard]] bool is_silent() const;
   };

@@ -9,7 +9,13 @@ from datetime import datetime, timezone
 import pytest
 
 from support.api import ApiClient
-from support.clocks import make_clock_environment, restart_with_adjustable_clock, restart_with_clock_offset
+from support.clocks import (
+    MAX_PROBE_SECONDS,
+    restore_commits_beside_wrong_clock,
+    make_clock_environment,
+    restart_with_adjustable_clock,
+    restart_with_clock_offset,
+)
 from support.holding_relay import HoldingRelay
 from support.imports import start_source
 from support.items import create_item_tenant, insert_item, list_items, run_sql
@@ -18,8 +24,6 @@ from support.page_store import get_timeline, list_objects
 from support.waiting import wait_until
 
 AGENT_IDS = ("agent-1", "agent-2")
-# The timeout of a probe bounds the error with which a controller corrects its clock.
-MAX_PROBE_SECONDS = 2
 DAY_SECONDS = 24 * 3600
 MONTH_SECONDS = 30 * DAY_SECONDS
 
@@ -103,6 +107,37 @@ def test_minority_of_the_nodes_dates_no_commit_while_others_are_down(new_cluster
     for role in ("agent", "pageserver", "keeper"):
         cluster.start_node(f"{role}-3")
     restart_with_clock_offset(cluster, "controller-1", 0)
+
+    cluster.run("tenant", "branch", "shop", "trial", "--at", insert_item(url, 2))
+    assert list_items(cluster.get_url("trial")) == [1, 2]
+
+
+@needs_namespaces
+def test_wrong_clock_dates_no_commit_after_another_machine_has_failed(new_cluster):
+    cluster = new_cluster
+    cluster.start("--pageservers=3", "--agents=3")
+    assert restore_commits_beside_wrong_clock(cluster, is_failure_first=False) == [1, 2]
+
+
+def test_minority_of_the_nodes_dates_no_restore_while_others_are_down(new_cluster):
+    cluster = new_cluster
+    cluster.start("--proxies=2")
+    url = create_item_tenant(cluster, "shop")
+    # These are 5 of the 11 nodes, and of the 9 that remain.
+    wrong_node_ids = ("agent-1", "pageserver-1", "keeper-1", "proxy-1", "proxy-2")
+    for node_id in wrong_node_ids:
+        restart_with_clock_offset(cluster, node_id, DAY_SECONDS)
+    cluster.run("tenant", "swap", "shop", "--agent=agent-2")
+    first_time = insert_item(url, 1)
+    insert_item(url, -1)
+    for node_id in ("keeper-3", "pageserver-2"):
+        cluster.stop_node(node_id)
+    time.sleep(2 * MAX_PROBE_SECONDS)
+    cluster.run("tenant", "restore", "shop", "--at", first_time)
+    for node_id in ("keeper-3", "pageserver-2"):
+        cluster.start_node(node_id)
+    for node_id in wrong_node_ids:
+        restart_with_clock_offset(cluster, node_id, 0)
 
     cluster.run("tenant", "branch", "shop", "trial", "--at", insert_item(url, 2))
     assert list_items(cluster.get_url("trial")) == [1, 2]
