@@ -21,7 +21,7 @@ proof before they expire history, because an older etcd can have a shorter reten
 controller process that has changed one. One read of the backup whenever a controller reconnects to etcd. Not measured.
 
 **Limits.** A change that is in no backup and on no running node cannot be missed by anyone. A log quota that was set on an older etcd before
-its rejection is discarded; [other options are refused](bugs/older-etcd-accepts-options-and-revoked-tokens.md).
+its rejection [is kept](bugs/catalog-restore-discards-log-quota.md); [other options are refused](bugs/older-etcd-accepts-options-and-revoked-tokens.md).
 
 ## The first start
 

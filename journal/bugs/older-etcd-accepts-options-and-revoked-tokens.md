@@ -14,8 +14,7 @@ rejects an older etcd. Other operations need the bucket anyway.
 **Rejected.** Requiring the comparison in each controller process: one restart during an outage of the bucket would stop the API.
 
 **Cost.** If all controllers and keepers restart while object storage is down, tokens get 503 and `tenant set` fails until it is back.
-`--log-quota` stays possible, because it admits writes during that outage, so a restoration can still discard that one option
-(`tests/known_issues/test_open_restore_bugs.py`). The record does not show whether a quota that differs from the backup's is older or newer, and no fix that stores this was tried. Each
+`--log-quota` stays possible, because it admits writes during that outage, and [a restoration keeps it](catalog-restore-discards-log-quota.md). Each
 controller sends each keeper one request a second. Keepers of 0.2.0 hold no corroboration.
 
 **Test.** `test_options_and_tokens_await_object_storage_only_after_a_restart_of_all_nodes` in

@@ -2,13 +2,11 @@
 
 import json
 
-from support.api import ApiClient
-from support.control_plane import list_etcd_keys
 from support.items import list_items, run_sql
 from support.keeper_power import list_marker_paths
 from support.known_issues import expect_bug, mark_open_bug
 from support.processes import freeze_tree, kill_trees, resume_processes
-from support.restored_machines import copy_disks, restore_and_change_etcd, restore_disks, start_nodes, wait_for_keepers
+from support.restored_machines import copy_disks, restore_disks, start_nodes, wait_for_keepers
 from support.rpc import call_node
 from support.waiting import wait_until
 
@@ -39,19 +37,6 @@ def test_keeper_that_is_restored_with_its_shared_memory_loses_no_commit(new_clus
     cluster.wait_for_primary()
     with expect_bug():
         assert list_items(url) == [1, 2]
-
-
-@mark_open_bug()
-def test_log_quota_that_was_set_on_an_older_copy_of_etcd_outlasts_the_restoration(cluster, tmp_path):
-    restore_and_change_etcd(cluster, tmp_path)
-    cluster.start_node("blob-1")
-    wait_until(lambda: not list_etcd_keys(cluster, "/baton/v1/catalog/identity"), "the rejection of etcd")
-    cluster.run("catalog", "restore")
-    client = ApiClient(cluster, "read")
-    wait_until(lambda: client.get_status("GET", "/v1/tenants/main") == 200, "an accepted token")
-    quota_bytes = client.fetch_result("GET", "/v1/tenants/main")["log_quota_bytes"]
-    with expect_bug():
-        assert quota_bytes == 2 * 2**30
 
 
 @mark_open_bug()

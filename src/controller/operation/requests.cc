@@ -23,6 +23,7 @@ Task<StatusOr<Operation>> run_operation(Cluster* cluster, std::string name, Oper
 
 /// That change admits writes during an outage of object storage.
 bool changes_only_log_quota(proto::UpdateTenantRequest request) {
+  if (!request.options().has_log_quota_bytes()) return false;
   request.mutable_options()->clear_log_quota_bytes();
   return !request.rotate_passwords() && request.options().ByteSizeLong() == 0;
 }
@@ -36,13 +37,25 @@ proto::Actor make_cluster_actor() {
   return actor;
 }
 
+std::string get_quota_request_key(const std::string& tenant_name, uint64_t quota_bytes) {
+  return fmt::format("/baton/v1/quota_requests/{}/{}", tenant_name, quota_bytes);
+}
+
 Task<StatusOr<Operation>> submit_operation(Cluster* cluster, Operation operation) {
   if (const Status status = validate_tenant_name(operation.tenant_name()); !status.ok())
     co_return operation.has_creation() ? status : make_missing_tenant_error(operation.tenant_name());
   CO_RETURN_IF_ERROR(co_await cluster->confirm_catalog());
   // `catalog restore` would discard the update of an older etcd. Other operations need object storage anyway.
-  if (operation.has_update() && !changes_only_log_quota(operation.update()))
-    CO_RETURN_IF_ERROR(co_await cluster->catalog_proof.check_corroborated());
+  if (operation.has_update()) {
+    Status status = co_await cluster->catalog_proof.check_corroborated();
+    if (absl::IsUnavailable(status) && changes_only_log_quota(operation.update())) {
+      const std::string key =
+          get_quota_request_key(operation.tenant_name(), operation.update().options().log_quota_bytes());
+      status = co_await cluster->call_etcd(
+          [&key](catalog::EtcdClient& etcd) { return etcd.put(key, "").status(); });
+    }
+    CO_RETURN_IF_ERROR(status);
+  }
   co_await cluster->monitor.recheck_down_nodes();
   co_return co_await cluster->operations->submit_operation(std::move(operation));
 }

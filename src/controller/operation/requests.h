@@ -9,6 +9,10 @@ namespace baton::controller {
 
 proto::Actor make_cluster_actor();
 
+/// The revision of this etcd key is that of the latest request for `quota_bytes` while etcd may have been an
+/// older copy. `catalog restore` keeps such a quota.
+std::string get_quota_request_key(const std::string& tenant_name, uint64_t quota_bytes);
+
 /// As OperationExecutor::submit_operation. No operation is refused or placed by a failed probe from before
 /// this call.
 Task<StatusOr<proto::Operation>> submit_operation(Cluster* cluster, proto::Operation operation);

@@ -4,6 +4,7 @@
 #include "consensus/election.h"
 #include "consensus/membership.h"
 #include "controller/operation/executor.h"
+#include "controller/operation/requests.h"
 #include "controller/placement/placement.h"
 #include "controller/recovery/catalog_backup.h"
 #include "controller/tenant/deletion_records.h"
@@ -44,6 +45,17 @@ void mark_reinstated(TenantRecord& record) {
   if (record.has_pending_successor()) mark_reinstated(*record.mutable_pending_successor());
 }
 
+/// Returns the revision of the last change of tenants that both copies have, or 0 if none is known.
+int64_t find_last_common_revision(const proto::CatalogSnapshot& left, const proto::CatalogSnapshot& right) {
+  int64_t common_revision = 0;
+  for (const auto& [id, revision] : left.lineage()) {
+    // All writers of earlier releases share id 0.
+    if (id != 0 && right.lineage().contains(id))
+      common_revision = std::max(common_revision, std::min(revision, right.lineage().at(id)));
+  }
+  return common_revision;
+}
+
 class Restoration {
  public:
   explicit Restoration(Cluster& cluster) : cluster_(cluster), client_(*cluster.node.client) {}
@@ -72,6 +84,7 @@ class Restoration {
     CO_RETURN_IF_ERROR(co_await query_keepers(skips_unreachable_keepers));
     CO_RETURN_IF_ERROR(co_await correct_successors());
     for (TenantRecord& tenant : *copy_.mutable_tenants()) co_await correct_tenant(&tenant);
+    CO_RETURN_IF_ERROR(co_await keep_later_log_quotas(&stored));
     co_await select_deletions();
     // The backup may have the records of these logs.
     if (lacks_backup_ && cluster_.node.object_store) logs_.clear();
@@ -363,6 +376,28 @@ class Restoration {
     }
     correct_passwords(*tenant, log);
     if (log.is_sealed) retain_as_deleted(*tenant);
+  }
+
+  /// Gives copy_ the log quotas that were set in `stored`, an older copy of etcd's data, after it had
+  /// diverged.
+  Task<Status> keep_later_log_quotas(const proto::CatalogSnapshot* stored) {
+    const int64_t common_revision = find_last_common_revision(*stored, copy_);
+    if (common_revision == 0) co_return OkStatus();
+    for (const TenantRecord& older : stored->tenants()) {
+      const auto tenant = std::ranges::find(*copy_.mutable_tenants(), older.name(), &TenantRecord::name);
+      if (tenant == copy_.mutable_tenants()->end() ||
+          catalog::get_tenant_id(*tenant) != catalog::get_tenant_id(older) ||
+          tenant->log_quota_bytes() == older.log_quota_bytes())
+        continue;
+      const std::string key = get_quota_request_key(older.name(), older.log_quota_bytes());
+      CO_ASSIGN_OR_RETURN(
+          const std::optional<catalog::KeyValue> request,
+          co_await cluster_.call_etcd([&key](catalog::EtcdClient& etcd) { return etcd.get(key); }));
+      if (!request || request->revision <= common_revision) continue;
+      tenant->set_log_quota_bytes(older.log_quota_bytes());
+      report_correction(*tenant, "keeps the log quota that was set on the older copy of etcd");
+    }
+    co_return OkStatus();
   }
 
   void correct_passwords(TenantRecord& tenant, const LogReport& log) {

@@ -29,6 +29,39 @@ def test_older_copy_of_etcd_is_rejected_after_a_change_during_an_object_storage_
     assert list_items(url) == [1]
 
 
+def restore_catalog_and_get_log_quota(cluster):
+    wait_until(lambda: not list_etcd_keys(cluster, "/baton/v1/catalog/identity"), "the rejection of etcd")
+    cluster.run("catalog", "restore")
+    client = ApiClient(cluster, "read")
+    wait_until(lambda: client.get_status("GET", "/v1/tenants/main") == 200, "an accepted token")
+    return client.fetch_result("GET", "/v1/tenants/main")["log_quota_bytes"]
+
+
+def test_restoration_keeps_a_log_quota_that_was_set_on_an_older_copy_of_etcd(cluster, tmp_path):
+    restore_and_change_etcd(cluster, tmp_path)
+    cluster.start_node("blob-1")
+
+    assert restore_catalog_and_get_log_quota(cluster) == 2 * 2**30
+
+
+def test_restoration_discards_a_log_quota_that_was_replaced_after_the_copy_of_etcd(cluster, tmp_path):
+    cluster.stop()
+    start_nodes(cluster, [node_id for node_id in cluster.list_local_node_ids() if node_id != "blob-1"])
+    wait_for_unproven_etcd(cluster)
+    cluster.run("tenant", "set", "main", "--log-quota=2GB")
+    assert list_etcd_keys(cluster, "/baton/v1/quota_requests/main/")
+    cluster.stop()
+    copy_disks(cluster, ["etcd-1"], tmp_path)
+    cluster.start()
+    cluster.run("tenant", "set", "main", "--log-quota=3GB")
+    call_node(cluster, "controller-1", "BackUpCatalogRequest", "", "Empty")
+    cluster.stop()
+    restore_disks(cluster, ["etcd-1"], tmp_path)
+    start_nodes(cluster, cluster.list_local_node_ids())
+
+    assert restore_catalog_and_get_log_quota(cluster) == 3 * 2**30
+
+
 def test_older_copy_of_etcd_is_rejected_after_a_compaction(cluster, tmp_path):
     url = restore_and_change_etcd(cluster, tmp_path)
     assert "header" in call_etcd(cluster, "kv/compaction", {"revision": advance_revision(cluster)})
