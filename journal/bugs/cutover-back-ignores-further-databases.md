@@ -7,10 +7,11 @@
 **Cause.** Its checks inspected only the database with the name of the tenant.
 
 **Fix.** It refuses any other database, and tables, sequences, materialized views or large objects in `postgres` and `template1`, as it refuses unpublished
-tables. It checks before and after it closes the tenant. The other databases stay open, so a write to them after the second check is not noticed.
+tables. It checks before and after it closes the tenant, and again after the comparison of the tables, because the other databases stay open. They also do after the return.
 
-**Failed attempts.** The first version counted the table of the agent in `postgres` as user data.
+**Failed attempts.** The first version counted the table of the agent in `postgres` as user data. The second lacked the last check, and missed a table that was created during the comparison.
 
-**Cost.** Four more connections to the tenant.
+**Cost.** Six more connections to the tenant.
 
-**Test.** `test_return_refuses_data_in_other_databases` in `tests/integration/tenants/test_return_to_source.py`. It failed without the fix.
+**Test.** `test_return_refuses_data_in_other_databases` in `tests/integration/tenants/test_return_to_source.py`. It failed without the fix,
+and `test_return_refuses_data_that_another_database_gets_while_the_tenant_is_closed` without the last check.

@@ -261,6 +261,8 @@ Status copy_state_back(const ImportStream& import_stream, const ImportStream& st
   RETURN_IF_ERROR(refresh_views(stream, settings));
   ASSIGN_OR_RETURN(const auto tables, list_compared_tables(stream, /*includes_all_tables=*/true));
   RETURN_IF_ERROR(compare_idle_tables(import_stream, role_map, tables));
+  // The write block and the monitor cover only one database.
+  RETURN_IF_ERROR(check_no_other_databases(stream.source_database, tenant_name));
   RETURN_IF_ERROR(block.exclude_superusers(Clock::now() + timeout));
   return monitor.check_no_changes();
 }

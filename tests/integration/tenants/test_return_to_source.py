@@ -231,6 +231,26 @@ def test_return_refuses_data_in_other_databases(shared_cluster):
         assert "the source has all data" in depot.run("cutover", "--back")
 
 
+def test_return_refuses_data_that_another_database_gets_while_the_tenant_is_closed(shared_cluster):
+    with start_source(shared_cluster) as depot:
+        # The refresh in the source follows the first check of the closed tenant, and waits for the lock.
+        execute_on(depot.url, "CREATE MATERIALIZED VIEW total AS SELECT pg_advisory_xact_lock_shared(7) IS NULL AS id")
+        depot.run("import", "--follow")
+        depot.cut_over_and_reopen_source()
+        built_in_url = make_conninfo(depot.get_tenant_url(), dbname="postgres", options="-c baton.tenant=depot")
+
+        with psycopg.connect(depot.url, autocommit=True) as lock_holder:
+            lock_holder.execute("SELECT pg_advisory_lock(7)")
+            with depot.start("cutover", "--back") as process:
+                statement = "SELECT pid FROM pg_stat_activity WHERE wait_event = 'advisory' AND query ~ 'REFRESH MAT'"
+                wait_until(lambda: execute_on(depot.url, statement), "the refresh of the view")
+                execute_on(built_in_url, "CREATE TABLE invoice AS SELECT 1 AS id")
+                lock_holder.execute("SELECT pg_advisory_unlock(7)")
+                message = process.communicate(timeout=120)[1]
+
+        assert "databases of the tenant: postgres." in message and "has all data" not in message
+
+
 @pytest.mark.parametrize("option", ["--reverse", "--back"])
 def test_missing_privileges_are_named_before_writes_stop(shared_cluster, option):
     schema = """
