@@ -6,7 +6,7 @@
 
 **Cause.** A clean stop copies unlogged relations into the WAL, exempt from the quota. The keepers dropped the rest of the copy, and the successor replaced the stalled primary.
 
-**Fix.** Before it drains a session, the agent asks the keepers for their space. If no quorum has room for the relations in use, without its reserve, it refuses the stop once an upload has failed or no keeper can read from the bucket within 5 s. With 2 s, a slow bucket made swaps fail.
+**Fix.** Before it drains a session, the agent asks the keepers for their space. If no quorum has room for the relations in use, without its reserve, it refuses the stop once an upload has failed or no keeper can write to the bucket within 5 s. With 2 s, a slow bucket made swaps fail.
 While uploads work, they free space during the copy. A forced swap and an agent's stop still try.
 
 **Failed attempt.** At first a backlog that throttled writers stood for an outage. An independent tester (a model) showed that this missed an outage without a backlog, and that
@@ -15,6 +15,10 @@ a neighbor at its own quota made swaps fail. `test_planned_swap_is_refused_in_an
 **Cost.** One request to each keeper before such a stop, which takes 1 s beside a frozen one. The check counts unchanged pages too, and drains and suspensions wait for the end of the outage.
 Keepers of 0.2.0 report no space.
 
-**Limits.** The check reserves nothing, so concurrent writes or stops can take the space, and it misses an outage that begins during the copy.
+**Later fixes.** [A full bucket](swap-beside-full-bucket-empties-unlogged-table.md) and [concurrent stops](drain-in-outage-empties-unlogged-tables.md) passed the check.
+
+**Open.** The keepers reserve nothing, so concurrent writes or other agents' stops can take the space, and the check misses uploads that stall only during the copy
+(`test_planned_swap_keeps_unlogged_rows_if_uploads_stall_during_their_copy` in `tests/known_issues`). The copy would have to watch the keepers' space and end the stop
+before they drop WAL. That was not tried.
 
 **Test.** `test_planned_swap_is_refused_while_keepers_have_no_space_for_the_unlogged_tables` in `tests/integration/log/test_full_keepers.py` failed without the fix.

@@ -31,7 +31,8 @@ No work per message. One size computation per session and tick, and a lock for s
 loses sessions, and no setting raises it.
 
 The sum can exceed the limit by what arrives before the next tick, and by the sessions that ended in the last second. The first 6 MB of each
-session is bounded only by `max_connections`, and the limits of several tenants add up.
+session is bounded only by `max_connections`, and the limits of several tenants add up. The former is an open bug
+(`test_many_medium_sessions_stay_within_the_proxys_memory_limit_per_tenant` in `tests/known_issues`); a lower threshold is the failed attempt above.
 
 ## Test
 

@@ -57,6 +57,8 @@ struct Context {
   std::optional<TimePoint> disk_check_start_time;
   /// While this is an error, the agent starts no compute and hands its primaries over.
   Status disk_status;
+  /// The sum of the unlogged relations in use of all primaries whose clean stop is running.
+  uint64_t stopping_unlogged_bytes = 0;
   /// Set on SIGTERM.
   bool is_stopping = false;
 };

@@ -8,6 +8,7 @@
 #include "node/catalog_peers.h"
 #include "node/catalog_proof.h"
 #include "node/disk_monitor.h"
+#include "node/object_storage.h"
 #include "node/tenant_exchange.h"
 #include "protocol/journal_space.pb.h"
 #include "runtime/metrics.h"
@@ -22,6 +23,7 @@ constexpr Duration kMetricsInterval = 1s;
 constexpr Duration kCatalogPollInterval = 500ms;
 constexpr Duration kBucketCheckInterval = 5s;
 constexpr Duration kBucketRetryInterval = 500ms;
+constexpr size_t kWriteProbeBytes = 64 * kKiB;
 /// How long a request for a new log waits for a keeper that has just started.
 constexpr Duration kCreationWait = 3s;
 /// `baton down` stops etcd too, and the next start does not depend on the clean-shutdown marker.
@@ -275,20 +277,19 @@ class KeeperService : public node::Service {
     while (true) {
       co_await sleep_for(bucket_error_.ok() ? kBucketCheckInterval : kBucketRetryInterval);
       if (bucket_error_.ok() && keeper_->get_statistics().unuploaded_bytes == 0) continue;
-      co_await check_bucket();
+      bucket_error_ = co_await run_blocking(bucket_thread_.get_executor(), [this] {
+        return read_bucket_record(*node_->object_store, options_.keeper_id).status();
+      });
     }
-  }
-
-  Task<> check_bucket() {
-    bucket_error_ = co_await run_blocking(bucket_thread_.get_executor(), [this] {
-      return read_bucket_record(*node_->object_store, options_.keeper_id).status();
-    });
   }
 
   Task<StatusOr<proto::JournalSpace>> measure_journal_space(bool checks_bucket) {
     if (checks_bucket) {
-      co_await check_bucket();
-      CO_RETURN_IF_ERROR(bucket_error_);
+      // A bucket that is full or read-only still serves reads.
+      CO_RETURN_IF_ERROR(co_await run_blocking(bucket_thread_.get_executor(), [this] {
+        return node_->object_store->put(fmt::format("{}writes/{}", node::kCheckKeyPrefix, options_.keeper_id),
+                                        std::string(kWriteProbeBytes, 'x'));
+      }));
     }
     const Keeper::Statistics statistics = keeper_->get_statistics();
     proto::JournalSpace space;

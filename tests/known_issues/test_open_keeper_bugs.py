@@ -4,7 +4,7 @@ import contextlib
 import subprocess
 from concurrent.futures import ThreadPoolExecutor, wait
 
-from support.full_journals import create_unlogged_tenant, fill_journals
+from support.full_journals import create_unlogged_tenant, fill_journals, start_with_full_bucket
 from support.known_issues import expect_bug, mark_open_bug
 from support.waiting import wait_until
 
@@ -50,3 +50,15 @@ def test_reads_continue_after_forced_swaps_have_used_up_the_reserve_of_full_keep
                 assert cluster.query("SELECT count(*) > 0 FROM filler") == [(True,)]
     finally:
         cluster.run("blob", "fault", "--clear")
+
+
+@mark_open_bug(is_timing_dependent=True)
+def test_planned_swap_keeps_unlogged_rows_if_uploads_stall_during_their_copy(new_cluster, tmp_path):
+    cluster, row_count = new_cluster, 150_000
+    with start_with_full_bucket(cluster, tmp_path, row_count, free_bytes=4 << 20) as filler_path:
+        with contextlib.suppress(subprocess.TimeoutExpired):
+            cluster.run("tenant", "swap", "depot", check=False, timeout=2 * RECOVERY_LIMIT_SECONDS)
+        filler_path.unlink()
+        cluster.wait_for_primary("depot")
+        with expect_bug():
+            assert cluster.query("SELECT count(*) FROM item", name="depot") == [(row_count,)]

@@ -2,6 +2,7 @@
 
 import contextlib
 
+import psutil
 import psycopg
 import pytest
 from psycopg.conninfo import conninfo_to_dict
@@ -11,6 +12,7 @@ from support.known_issues import expect_bug, mark_open_bug
 from support.libpq_requests import read_result, send_query
 from support.links import get_proxy_parameters
 from support.processes import freeze_tree, resume_processes
+from support.protocol_client import ProtocolClient
 from support.storage import get_value
 from support.waiting import wait_until
 
@@ -116,3 +118,16 @@ def test_wait_for_lsn_in_a_function_does_not_delay_replay(shared_cluster):
         observer.execute("SELECT pg_wal_replay_resume()")
         with expect_bug():
             assert not read_result(reader).error_message
+
+
+@mark_open_bug()
+def test_many_medium_sessions_stay_within_the_proxys_memory_limit_per_tenant(cluster):
+    proxy = psutil.Process(cluster.get_node("proxy-1")["pid"])
+    initial_bytes = proxy.memory_info().rss
+    with contextlib.ExitStack() as stack:
+        for _ in range(160):
+            session = stack.enter_context(contextlib.closing(ProtocolClient(cluster.get_url())))
+            session.query(f"SELECT length(set_config('app.context', repeat('x', {5 << 20}), false))")
+        growth_bytes = proxy.memory_info().rss - initial_bytes
+    with expect_bug():
+        assert growth_bytes < (512 + 160) << 20

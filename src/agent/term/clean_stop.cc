@@ -1,5 +1,7 @@
 #include "agent/term/clean_stop.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include "agent/health/disk_growth.h"
 #include "agent/term/keeper_space.h"
 #include "log_client/log_reader.h"
@@ -140,10 +142,16 @@ Task<StatusOr<Lsn>> CleanStop::stop_compute(Mode mode, Conditions conditions) {
     co_return make_error(StatusCode::kResourceExhausted, "the unlogged relations in use exceed {} MiB",
                          kMaxOptionalUnloggedBytes / kMiB);
   }
+  // The keepers' free space excludes this copy only once it is flushed.
+  context_.stopping_unlogged_bytes += measurement.unlogged_bytes();
+  const absl::Cleanup release_bytes = [&] {
+    context_.stopping_unlogged_bytes -= measurement.unlogged_bytes();
+  };
   // A final or urgent stop ends the primary even if the copy fails.
-  if (!is_final && (!mode || mode->timeout > consensus::kUrgentDrain.timeout)) {
+  if (measurement.unlogged_bytes() != 0 && !is_final &&
+      (!mode || mode->timeout > consensus::kUrgentDrain.timeout)) {
     CO_RETURN_IF_ERROR(co_await check_keeper_space(&context_, TimelineId(compute_->get_info().timeline()),
-                                                   measurement.unlogged_bytes()));
+                                                   context_.stopping_unlogged_bytes));
   }
   if (mode && measurement.has_unlogged_relations())
     spawn(context_.node.executor, watch_keepers(shared_from_this(), attempt_));

@@ -29,7 +29,7 @@ Task<std::vector<StatusOr<proto::JournalSpace>>> query_keepers(Context* context,
 
 Task<Status> check_keeper_space(Context* context, TimelineId timeline, uint64_t unlogged_bytes) {
   const consensus::QuorumView* view = context->watcher.find_view(timeline);
-  if (unlogged_bytes == 0 || view == nullptr) co_return OkStatus();
+  if (view == nullptr) co_return OkStatus();
   const proto::Configuration configuration = view->get_configuration();
   const auto keepers = consensus::list_keepers(configuration);
   const auto replies = co_await query_keepers(context, keepers, /*checks_bucket=*/false);
@@ -56,8 +56,8 @@ Task<Status> check_keeper_space(Context* context, TimelineId timeline, uint64_t 
     if (std::ranges::any_of(checks, [](const auto& reply) { return reply.ok(); })) co_return OkStatus();
   }
   co_return make_error(StatusCode::kDataLoss,
-                       "the unlogged tables need {} MiB of WAL, for which {} have no space while uploads to "
-                       "object storage are stalled",
+                       "the unlogged tables of the agent's stopping primaries need {} MiB of WAL, for which "
+                       "{} have no space while uploads to object storage are stalled",
                        (unlogged_bytes + kMiB - 1) / kMiB, fmt::join(full_ids, ", "));
 }
 

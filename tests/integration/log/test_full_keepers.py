@@ -1,9 +1,10 @@
 """Keepers without free space still restart, start terms and can be replaced."""
 
 import contextlib
+from concurrent.futures import ThreadPoolExecutor
 
 from support.disks import fill_disk, mount_small_disks
-from support.full_journals import create_unlogged_tenant, fill_journals, try_statement
+from support.full_journals import create_unlogged_tenant, fill_journals, start_with_full_bucket, try_statement
 from support.items import create_item_tenant, insert_item, list_items
 from support.restored_machines import start_nodes
 from support.rpc import call_node
@@ -114,3 +115,30 @@ def test_planned_swap_is_refused_in_an_outage_that_no_upload_has_noticed(new_clu
 
     assert "have no space while uploads" in result.stderr
     assert cluster.query("SELECT count(*) FROM item", name="depot") == [(150_000,)]
+
+
+def test_planned_swap_is_refused_while_the_bucket_serves_only_reads(new_cluster, tmp_path):
+    with start_with_full_bucket(new_cluster, tmp_path, row_count=150_000, free_bytes=0):
+        result = new_cluster.run("tenant", "swap", "depot", check=False, timeout=60)
+
+        assert "have no space while uploads" in result.stderr
+        assert new_cluster.query("SELECT count(*) FROM item", name="depot") == [(150_000,)]
+
+
+def test_concurrent_swaps_in_an_outage_copy_only_the_unlogged_tables_that_fit_together(new_cluster):
+    cluster, names, row_count = new_cluster, ["first", "second", "third"], 60_000
+    cluster.start(node_options={"keeper.disk_quota": "128MB", "controller.balance": "false"})
+    for name in names:
+        create_unlogged_tenant(cluster, name, row_count=0)
+        cluster.run("tenant", "swap", name, "--agent=agent-1")
+        cluster.query(f"INSERT INTO item SELECT repeat('x', 960) FROM generate_series(1, {row_count})", name=name)
+    cluster.run("blob", "fault", "--outage")
+    try:
+        with ThreadPoolExecutor(len(names)) as executor:
+            results = list(executor.map(lambda name: cluster.run("tenant", "swap", name, check=False), names))
+    finally:
+        cluster.run("blob", "fault", "--clear")
+
+    assert any("have no space while uploads" in result.stderr for result in results)
+    for name in names:
+        assert cluster.query("SELECT count(*) FROM item", name=name) == [(row_count,)]
