@@ -3,6 +3,9 @@
 import contextlib
 import shutil
 
+from support.rpc import is_refused_by_node
+from support.waiting import wait_until
+
 # Keepers drop WAL as soon as it is uploaded, so that it cannot replace lost layers.
 TRIMMING_OPTIONS = {"keeper.reader_retention": "0", "keeper.upload_size": "1MB"}
 
@@ -19,6 +22,15 @@ def lose_uploads(cluster, omitted_paths=()):
     shutil.rmtree(directory)
     copy_directory.rename(directory)
     cluster.start_node("blob-1")
+
+
+def wait_until_trimmed(cluster, name, lsn_text):
+    """Returns once no keeper has the WAL at lsn_text. A keeper trims WAL up to a second after its upload."""
+    high_bits, low_bits = (int(part, 16) for part in lsn_text.split("/"))
+    tenant = cluster.get_tenant(name)
+    request = f"timeline: 0x{tenant['timeline']} start_lsn: {high_bits << 32 | low_bits} max_bytes: 1"
+    for keeper_id in tenant["keepers"]:
+        wait_until(lambda: is_refused_by_node(cluster, keeper_id, "FetchWalRequest", request), f"{keeper_id} to trim")
 
 
 def repair_tenant(cluster, name):

@@ -200,6 +200,10 @@ def test_empty_keeper_does_not_count_as_new_for_a_tenant_that_the_restoration_ad
 
     cluster, started_keepers = new_cluster, ["keeper-1", "keeper-3"]
     cluster.start(node_options={"keeper.upload_age": "1h", "pageserver.seal_interval": "1h"})
+    # The restoration takes `main` from this file, which a node saves up to 2 s after a change.
+    cache_path = cluster.directory / "data/keeper-3/catalog.cache"
+    cluster.run("tenant", "set", "main", "work_mem=6MB")
+    wait_until(lambda: cache_path.exists() and b"work_mem" in cache_path.read_bytes(), "the saved catalog")
     cluster.kill_node("keeper-3")
     cluster.create_tenant("depot")
     timeline = cluster.get_tenant("depot")["timeline"]

@@ -17,14 +17,19 @@ def read_object(site, key):
     return make_s3_client(site).get_object(Bucket="baton", Key=key)["Body"].read()
 
 
+def insert_label(url, label):
+    """The header of a WAL page can split only one of the row's two copies of the label."""
+    run_sql(url, f"INSERT INTO parcel VALUES ('{label}', '{label}')")
+
+
 def stream_labels(cluster, bucket):
     """Streams each of three rows of `depot` in a batch of its own, and returns the keys of those batches."""
     url = create_item_tenant(cluster, "depot")
-    run_sql(url, "CREATE TABLE parcel (label text)")
+    run_sql(url, "CREATE TABLE parcel (label text, label_copy text)")
     bucket.run_backup(cluster, "create", "--continuous")
     labels = [f"parcel-label-{index}" for index in range(3)]
     for label in labels:
-        run_sql(url, f"INSERT INTO parcel VALUES ('{label}')")
+        insert_label(url, label)
         wait_for_streams(cluster)
     cluster.run("backup", "stop")
     contents = {key: read_object(bucket, key) for key in sorted(list_objects(bucket, "/batches/"))}
@@ -71,12 +76,12 @@ def test_deletion_of_the_last_batches_is_reported(cluster, bucket):
 def test_deletion_of_a_batch_is_reported_once_the_status_includes_it(cluster, bucket):
     cluster.run("tenant", "delete", "main", "--purge")
     url = create_item_tenant(cluster, "depot")
-    run_sql(url, "CREATE TABLE parcel (label text)")
+    run_sql(url, "CREATE TABLE parcel (label text, label_copy text)")
     bucket.run_backup(cluster, "create", "--continuous")
     run_sql(url, "INSERT INTO parcel VALUES ('first')")
     [path] = wait_until(lambda: list_objects(bucket, STREAM_ENDS_KEY), "the record of the stream's end").values()
     bucket.run("blob", "fault", "--latency-ms=1000")
-    run_sql(url, "INSERT INTO parcel VALUES ('last-parcel-label')")
+    insert_label(url, "last-parcel-label")
     wait_for_streams(cluster)
     # The site is lost at this moment.
     stream_ends = path.read_bytes()

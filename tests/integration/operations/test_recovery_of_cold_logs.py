@@ -49,7 +49,8 @@ def test_preview_promises_no_wal_beyond_damage_that_the_keeper_has_not_found(new
     cluster.start(node_options=OPTIONS)
     cluster.query("CREATE TABLE item (payload text STORAGE PLAIN)")
     cluster.run("tenant", "flush", "main")
-    for payload in ("first", "DAMAGED-PAYLOAD", "last"):
+    # The header of a WAL page can split only one of the two markers.
+    for payload in ("first", "DAMAGED-DAMAGED-", "last"):
         cluster.query("INSERT INTO item VALUES (%s)", [payload])
         cluster.query("INSERT INTO item SELECT repeat('x', 8000) FROM generate_series(1, 300)")
     cluster.swap()

@@ -134,7 +134,7 @@ def test_full_storage_quota_is_reported_without_etcd(new_cluster):
         wait_for_problem(cluster, "small", "storage quota", "degraded")
         wait_for_event(cluster, "storage_quota", "of the storage quota", "small")
         path = "/api/usage?name=small"
-        wait_until(lambda: fetch_console_document(cluster, path).get("current_bytes", 0) > 60 << 20, "the new size")
+        wait_until(lambda: (fetch_console_document(cluster, path).get("current_bytes") or 0) > 60 << 20, "the new size")
         connection.execute("TRUNCATE item")
         wait_until_problem_ends(cluster, "small", "storage quota")
 

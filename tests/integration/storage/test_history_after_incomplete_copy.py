@@ -7,7 +7,7 @@ import re
 import psycopg
 import pytest
 
-from support.bucket_copies import TRIMMING_OPTIONS, lose_uploads, repair_tenant
+from support.bucket_copies import TRIMMING_OPTIONS, lose_uploads, repair_tenant, wait_until_trimmed
 from support.control_plane import make_s3_client
 from support.page_store import create_items, get_digest, get_timeline, list_objects, update_items
 from support.processes import kill_tree
@@ -163,6 +163,7 @@ def test_flush_fails_once_for_the_retained_wal_that_an_older_copy_lacks(new_clus
         [(lost_lsn,)] = cluster.query("SELECT pg_current_wal_flush_lsn()::text", name=TENANT)
         cluster.query("CREATE TABLE staging AS SELECT repeat('x', 500) FROM generate_series(1, 60000)", name=TENANT)
         cluster.run("tenant", "flush", TENANT)
+        wait_until_trimmed(cluster, TENANT, lost_lsn)
 
     result = cluster.run("tenant", "flush", TENANT, check=False, timeout=60)
     ranges = list_lost_ranges()
@@ -232,6 +233,7 @@ def test_copy_without_a_snapshot_and_a_layer_keeps_the_earlier_history(new_clust
     for _ in range(2):
         update_items(cluster, TENANT, "id <= 10")
         flush_restore_point(cluster)
+    wait_until_trimmed(cluster, TENANT, lsn)
     objects = list_tenant_objects(cluster, "/")
     later_paths = [objects[key] for key in objects.keys() - earlier_keys if re.search("/(layer-|snapshot-|wal/)", key)]
     remove_objects(cluster, later_paths, cluster.get_tenant(TENANT)["pageservers"])

@@ -2,7 +2,7 @@
 
 import pytest
 
-from support.bucket_copies import TRIMMING_OPTIONS, lose_uploads, repair_tenant
+from support.bucket_copies import TRIMMING_OPTIONS, lose_uploads, repair_tenant, wait_until_trimmed
 from support.page_store import (
     SMALL_CACHE_SETTINGS,
     SMALL_LAYER_OPTIONS,
@@ -14,7 +14,6 @@ from support.page_store import (
     update_items,
     wait_for_log_line,
 )
-from support.rpc import is_refused_by_node
 from support.storage import wipe_compute_and_pageservers
 from support.waiting import wait_until
 
@@ -205,13 +204,10 @@ def test_flush_fails_for_a_branch_that_cannot_be_created_again(new_cluster):
 def test_flush_advises_no_branch_at_the_start_of_a_timeline(new_cluster):
     cluster = new_cluster
     lsn, _ = start_with_source(cluster, node_options=TRIMMING_OPTIONS)
-    [(lsn_bytes,)] = cluster.query("SELECT %s::pg_lsn - '0/0'", [lsn])
     cluster.query("CREATE TABLE staging AS SELECT repeat('x', 500) FROM generate_series(1, 60000)", name=SOURCE)
     cluster.run("tenant", "flush", SOURCE)
     timeline = get_timeline(cluster, SOURCE)
-    request = f"timeline: 0x{timeline} start_lsn: {lsn_bytes} max_bytes: 1"
-    for keeper_id in cluster.get_tenant(SOURCE)["keepers"]:
-        wait_until(lambda: is_refused_by_node(cluster, keeper_id, "FetchWalRequest", request), f"{keeper_id} to trim")
+    wait_until_trimmed(cluster, SOURCE, lsn)
     cluster.kill_node("pageserver-1", wipe=True)
     omitted_objects = list_objects(cluster, f"{timeline}/shard-0-1/manifest") | list_objects(
         cluster, f"{timeline}/wal/"
