@@ -179,7 +179,8 @@ StatusOr<RestoreLists> write_restore_lists(const SourceDatabase& source_database
       run_client_program("pg_restore", {"--list", "--file=" + lists.other_entries.string(), dump.directory}));
   ASSIGN_OR_RETURN(const std::string contents, read_file(lists.other_entries));
   ASSIGN_OR_RETURN(const auto extension_table_ids, list_extension_table_ids(source_database));
-  const std::regex data_entry("[0-9]+; [0-9]+ ([0-9]+) (TABLE|MATERIALIZED VIEW) DATA ");
+  // The catalog's OID is 0, unlike in the definition of an object in a schema named DATA.
+  const std::regex data_entry("[0-9]+; 0 ([0-9]+) (TABLE|MATERIALIZED VIEW) DATA ");
   // Its owner may be no superuser in the tenant.
   const std::string write_guard_entry = fmt::format(" EVENT TRIGGER - {} ", kWriteGuardSchema);
   std::string extension_rows;

@@ -32,6 +32,7 @@ constexpr size_t kUnchargedSessionBytes = 6 * kMiB;
 /// The limit of the sum of a tenant's charges.
 constexpr size_t kMaxTenantMemoryBytes = 512 * kMiB;
 static_assert(kMaxTenantMemoryBytes > 2 * ClientSession::kMaxMemoryBytes);
+static_assert(link::kCreditThresholdBytes < link::kWindowBytes / 4, "see ClientSession::can_accept_input");
 
 }  // namespace
 

@@ -8,6 +8,7 @@ namespace baton::proxy {
 namespace {
 
 constexpr size_t kMaxUnsentBytes = 64 * kKiB;
+constexpr size_t kMaxUnansweredCount = 2 * kMiB / RequestQueue::kRequestMemoryBytes;
 constexpr size_t kIdleBufferBytes = 16 * kKiB;
 constexpr uint32_t kAuthenticationOk = 0;
 
@@ -22,7 +23,11 @@ ClientSession::ClientSession(Output& output, Parameters parameters)
 }
 
 bool ClientSession::can_accept_input() const {
-  return phase_ == Phase::kClosed || requests_.get_unsent_bytes().size() < kMaxUnsentBytes;
+  if (phase_ == Phase::kClosed) return true;
+  // Only further input ends skipped requests, so their count stops it only while credit is still due.
+  const bool has_request_backlog = requests_.get_unanswered_count() >= kMaxUnansweredCount &&
+                                   send_credit_bytes_ <= parameters_.window_bytes / 4 * 3;
+  return !has_request_backlog && requests_.get_unsent_bytes().size() < kMaxUnsentBytes;
 }
 
 void ClientSession::handle_client_bytes(std::string_view bytes) {

@@ -5,13 +5,14 @@ import re
 import resource
 import select
 import signal
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import psutil
 import pytest
 
 from support.processes import resume_processes, send_signal
-from support.protocol_client import SYNC, ProtocolClient, encode_close, encode_parse, encode_query
+from support.protocol_client import SYNC, ProtocolClient, encode_close, encode_execution, encode_parse, encode_query
 
 MIB = 1 << 20
 MAX_GROWTH_BYTES = 400 * MIB
@@ -100,3 +101,35 @@ def test_tenant_limit_ignores_what_flow_control_lets_every_session_retain(cluste
             session.query(f"SELECT length(set_config('app.context', repeat('x', {5 * MIB}), false))")
 
         assert not select.select([session.socket for session in sessions], [], [], 1)[0]
+
+
+def test_pipelines_of_small_requests_are_delayed_instead_of_charged(new_cluster):
+    cluster = new_cluster
+    cluster.start(node_options={"proxy.wait_limit": "120s"})
+    requests = memoryview((encode_execution("") + SYNC) * 100_000)
+    with contextlib.ExitStack() as stack:
+        lock_holder = stack.enter_context(cluster.connect())
+        lock_holder.execute("SELECT pg_advisory_lock(1)")
+        # A whole window of these requests in each session would exceed the tenant's limit.
+        sessions = [stack.enter_context(contextlib.closing(ProtocolClient(cluster.get_url()))) for _ in range(160)]
+        sent_bytes = {session.socket: 0 for session in sessions}
+        for session in sessions:
+            session.socket.sendall(encode_parse("", "SELECT pg_advisory_xact_lock_shared(1)"))
+        while writable_sockets := select.select(
+            [], [socket for socket, count in sent_bytes.items() if count < len(requests)], [], 2
+        )[1]:
+            for socket in writable_sockets:
+                sent_bytes[socket] += socket.send(requests[sent_bytes[socket] :][:MIB])
+
+        assert not select.select(sent_bytes, [], [], 1)[0]
+
+
+def test_long_pipeline_of_small_requests_gets_every_reply(client):
+    request_count = 200_000
+    with ThreadPoolExecutor(1) as executor:
+        requests = encode_parse("", "SELECT") + (encode_execution("") + SYNC) * request_count
+        sending = executor.submit(client.socket.sendall, requests)
+        for _ in range(request_count):
+            while (kind := client.read_message()[0]) != "Z":
+                assert kind in "12TDC"
+        sending.result()

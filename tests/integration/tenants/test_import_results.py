@@ -466,6 +466,19 @@ def test_materialized_views_have_the_rows_of_the_source(shared_cluster, create_s
     assert read_all_relations(url) == read_all_relations(source_url)
 
 
+def test_import_copies_the_materialized_views_of_a_schema_named_data(shared_cluster, create_source):
+    source_url = create_source(
+        """CREATE SCHEMA "DATA";
+           CREATE MATERIALIZED VIEW "DATA".total AS SELECT 1 AS amount;
+           CREATE MATERIALIZED VIEW "DATA".unpopulated AS SELECT 2 AS amount WITH NO DATA""",
+    )
+    import_database(shared_cluster, source_url)
+
+    url = shared_cluster.get_url("depot")
+    assert execute_on(url, 'TABLE "DATA".total') == [(1,)]
+    assert execute_on(url, "SELECT matviewname FROM pg_matviews WHERE NOT ispopulated") == [("unpopulated",)]
+
+
 def test_cutover_refuses_exchanged_enum_labels(shared_cluster, create_source):
     source_url = create_source(
         """CREATE TYPE state AS ENUM ('lost', 'found'); CREATE TABLE parcel (state state PRIMARY KEY);
