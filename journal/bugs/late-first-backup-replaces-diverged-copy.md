@@ -16,8 +16,7 @@ instead of its end, because the copy may have the discarded history.
 unknown: a controller's restart in a long outage of the second bucket would then stop the backup for good.
 
 **Remainder.** Streams do not wait for the record, so that they outlast the controllers and etcd. A snapshot of the running site therefore knows the record
-if the site was lost within 5 s or no controller ran since. The continuous backup then resumes and compares the WAL, unless it is stopped first or cannot
-reach the second bucket for the whole retention. Release 0.2.0 records no run.
+if the site was lost within 5 s or no controller ran since. [A later fix](live-snapshot-hides-streamed-commits.md) covers that. Release 0.2.0 records no run.
 
 **Cost.** After a site's return to a snapshot, a copy that cannot be compared is kept even if it has no other commits, and so is one beyond a recovered fork.
 A run needs two reads and up to three writes more, and the continuous backup makes those writes every 5 s while tenants write.

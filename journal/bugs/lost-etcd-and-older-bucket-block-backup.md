@@ -1,4 +1,4 @@
-# Open: a loss of etcd together with an older bucket blocks the backup
+# A loss of etcd together with an older bucket blocked the backup
 
 **Found by** an independent tester (a model), on the backup. It is a regression of the fix for [a late first backup](late-first-backup-replaces-diverged-copy.md).
 
@@ -9,6 +9,8 @@ It takes a swap and a streamed commit after the last copy, a stopped backup whil
 and `compare_terms` proves nothing, because the streamed WAL has a later term than the copy's `commit_position`.
 
 **Rejected.** Accepting a later term would also accept a reverted site, whose swap starts another term over the same positions, and would replace the only copy of its lost commits.
-A fix must store the term and nonce of the streamed end, for the keepers' history to confirm. That changes the streams' protocol and format, and has not been attempted.
 
-**Test.** `tests/known_issues/lost-etcd-and-older-bucket-block-backup`, as an expected failure.
+**Fix.** Each chunk of a batch has the term and nonce of its last byte, which the keepers send with the WAL. The keepers' history confirms the last of them, as it does the `commit_position`.
+Batches of release 0.2.0, and WAL that a stream has read from the cluster's bucket, have no term and prove nothing.
+
+**Test.** `test_term_of_the_streamed_wal_proves_a_copy_after_an_unknown_run` in `tests/integration/operations/test_replaced_copies.py` fails without the fix.

@@ -114,7 +114,8 @@ RC_GTEST_PROP(BackupTest, ComparisonFindsAForkWhereverThePartsEnd, ()) {
     end_lsn = generate_lsn(lsn + 1, own_lsn);
     RC_ASSERT(WalArchive(own_objects, kTimeline).upload(Lsn(lsn), own_wal.substr(lsn, end_lsn - lsn)).ok());
   }
-  const CopiedWal copied{bucket, kTimeline, (*list_last_chunks(bucket, kComparedPartCount))[kTimeline.value]};
+  const CopiedWal copied{bucket, kTimeline,
+                         (*list_last_chunks(bucket, kComparedPartCount))[kTimeline.value].locations};
   const uint64_t common_lsn = std::min(copied_lsn, own_lsn);
   RC_ASSERT(copied.find_end(Lsn())->value == copied_lsn);
   RC_ASSERT(*copied.compare_wal(own_objects, Lsn(common_lsn)) ==

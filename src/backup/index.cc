@@ -69,14 +69,15 @@ proto::BackupEntry make_entry(TenantRecord record, const proto::TimelineCopy& co
 
 /// Fails if replacing another cluster's `index` with `records` would drop a tenant or a commit.
 Status check_is_restored(const Bucket& bucket, const proto::BackupIndex& index, Records records,
-                         const ExpiryPredicate& is_expired) {
+                         const ExpiryPredicate& is_expired, const RestoredLsns& purged_lsns) {
   if (index.entries().empty()) return OkStatus();
   const std::map<TenantId, TenantRecord> last_records = find_last_records(records);
   std::erase_if(records, [&](const auto& entry) {
     const auto last = last_records.find(get_tenant_id(entry.second));
     return last != last_records.end() && is_being_adopted(last->second);
   });
-  const std::set<uint64_t> known_timelines = list_known_timelines(records);
+  std::set<uint64_t> known_timelines = list_known_timelines(records);
+  for (const auto& [timeline, lsn] : purged_lsns) known_timelines.insert(timeline);
   // After a site recovery, a restored tenant or history can expire before the first backup.
   const bool is_site_recovery = std::ranges::any_of(index.entries(), [&](const proto::BackupEntry& entry) {
     const TenantRecord& record = entry.record();
@@ -86,6 +87,10 @@ Status check_is_restored(const Bucket& bucket, const proto::BackupIndex& index, 
   for (const proto::BackupEntry& entry : list_unrestored_entries(index, tails, records)) {
     const TenantRecord& record = entry.record();
     if (is_site_recovery && is_expired(record)) continue;
+    if (const auto purged = purged_lsns.find(record.timeline());
+        purged != purged_lsns.end() &&
+        get_min_end_lsn(get_restored_end(entry, tails.at(record.timeline()))) <= purged->second)
+      continue;
     return make_error(
         StatusCode::kFailedPrecondition,
         "the bucket has the backup of another cluster, with {}tenant {:?}: restore it first, use "
@@ -295,7 +300,8 @@ Status pin_entries(const Bucket& bucket, uint64_t job_id, const proto::BackupInd
 
 StatusOr<IndexWriter> IndexWriter::open(const Bucket& bucket, uint64_t catalog_id, const Records& records,
                                         const ExpiryPredicate& is_expired,
-                                        const std::atomic<bool>* is_stopped) {
+                                        const std::atomic<bool>* is_stopped,
+                                        const RestoredLsns& purged_lsns) {
   IndexWriter writer;
   const uint64_t run_id = generate_random_id();
   // The collection of garbage removes the check objects, since no index lists them.
@@ -310,7 +316,7 @@ StatusOr<IndexWriter> IndexWriter::open(const Bucket& bucket, uint64_t catalog_i
   // The read can outlast the stop, and return the index of a later run.
   if (is_stopped != nullptr && *is_stopped) return absl::CancelledError("the backup was stopped");
   if (writer.index_.catalog_id() != catalog_id)
-    RETURN_IF_ERROR(check_is_restored(bucket, writer.index_, records, is_expired));
+    RETURN_IF_ERROR(check_is_restored(bucket, writer.index_, records, is_expired, purged_lsns));
   writer.index_.set_catalog_id(catalog_id);
   writer.index_.set_run_id(run_id);
   RETURN_IF_ERROR(writer.write_index(writer.index_));

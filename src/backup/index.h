@@ -15,6 +15,8 @@ namespace baton::backup {
 
 /// By timeline.
 using Copies = std::map<uint64_t, proto::TimelineCopy>;
+/// By timeline: the get_min_end_lsn of a history that a cluster has restored.
+using RestoredLsns = std::map<uint64_t, uint64_t>;
 /// Returns whether the retention of a deleted tenant has ended.
 using ExpiryPredicate = std::function<bool(const proto::TenantRecord&)>;
 
@@ -67,12 +69,13 @@ Status pin_entries(const Bucket& bucket, uint64_t job_id, const proto::BackupInd
 /// The right to replace the index, until another writer calls `open`. Not thread-safe.
 class IndexWriter {
  public:
-  /// Refuses the index of another catalog, unless `records` have every commit of it. Returns Cancelled if
-  /// `*is_stopped` is set once the index is read.
+  /// Refuses the index of another catalog, unless `records` have every commit of it, or the cluster has
+  /// restored it and then purged it, as `purged_lsns` state. Returns Cancelled if `*is_stopped` is set once
+  /// the index is read.
   static StatusOr<IndexWriter> open(
       const Bucket& bucket, uint64_t catalog_id, const Records& records,
       const ExpiryPredicate& is_expired = [](const proto::TenantRecord&) { return false; },
-      const std::atomic<bool>* is_stopped = nullptr);
+      const std::atomic<bool>* is_stopped = nullptr, const RestoredLsns& purged_lsns = {});
 
   /// Returns Aborted once another writer has taken over. After any other error, the write may have happened.
   Status write_index(proto::BackupIndex index);

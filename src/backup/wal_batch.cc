@@ -12,7 +12,6 @@
 #include "common/cluster_time.h"
 #include "common/crypto.h"
 #include "common/file.h"
-#include "log_client/wal_archive.h"
 
 namespace baton::backup {
 namespace {
@@ -85,11 +84,14 @@ void extend_tail(const Chunks& chunks, WalTail& tail) {
 
 }  // namespace
 
-void WalBatch::add_chunk(const proto::StreamPosition& end, std::string_view wal) {
+void WalBatch::add_chunk(const proto::StreamPosition& end, std::string_view wal,
+                         log_client::WalArchive::EndTerm end_term) {
   proto::WalBatchHeader::Chunk& chunk = *header_.add_chunks();
   *chunk.mutable_end() = end;
   chunk.set_size_bytes(wal.size());
   chunk.set_crc(compute_crc32c(wal));
+  chunk.set_end_term(end_term.term.value);
+  chunk.set_end_nonce(end_term.nonce);
   wal_ += wal;
 }
 
@@ -124,10 +126,10 @@ StatusOr<proto::WalBatchHeader> read_batch_header(const Bucket& bucket, const st
   return header;
 }
 
-StatusOr<std::map<uint64_t, ChunkLocations>> list_last_chunks(const Bucket& bucket, size_t max_count) {
-  std::map<uint64_t, ChunkLocations> locations;
+StatusOr<std::map<uint64_t, LastChunks>> list_last_chunks(const Bucket& bucket, size_t max_count) {
+  std::map<uint64_t, LastChunks> chunks;
   ASSIGN_OR_RETURN(const auto batches, bucket.root->list(kBatchPrefix));
-  if (batches.empty()) return locations;
+  if (batches.empty()) return chunks;
   ThreadPool pool(kReadWidth);
   std::mutex mutex;
   RETURN_IF_ERROR(run_in_parallel(pool, kReadWidth, batches.size(), [&](size_t batch_index) {
@@ -137,14 +139,19 @@ StatusOr<std::map<uint64_t, ChunkLocations>> list_last_chunks(const Bucket& buck
     const std::lock_guard lock(mutex);
     uint64_t offset = parse_header_bytes(key);
     for (const proto::WalBatchHeader::Chunk& chunk : header->chunks()) {
+      auto& [last_chunks, position] = chunks[chunk.end().timeline()];
+      if (chunk.end_term() != 0 && chunk.end().lsn() > position.lsn()) {
+        position.set_lsn(chunk.end().lsn());
+        position.set_term(chunk.end_term());
+        position.set_nonce(chunk.end_nonce());
+      }
       if (chunk.size_bytes() == 0) continue;
-      ChunkLocations& last_chunks = locations[chunk.end().timeline()];
       last_chunks[Lsn(chunk.end().lsn())] = {key, std::exchange(offset, offset + chunk.size_bytes()), chunk};
       if (last_chunks.size() > max_count) last_chunks.erase(last_chunks.begin());
     }
     return OkStatus();
   }));
-  return locations;
+  return chunks;
 }
 
 StatusOr<std::string> read_chunk(const Bucket& bucket, const ChunkLocation& location) {

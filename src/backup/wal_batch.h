@@ -4,6 +4,7 @@
 
 #include "backup/bucket.h"
 #include "common/ids.h"
+#include "log_client/wal_archive.h"
 
 // A batch is one object with the latest committed WAL of many timelines.
 
@@ -12,7 +13,8 @@ namespace baton::backup {
 class WalBatch {
  public:
   /// `wal` ends at `end`. An empty chunk only records the time.
-  void add_chunk(const proto::StreamPosition& end, std::string_view wal);
+  void add_chunk(const proto::StreamPosition& end, std::string_view wal,
+                 log_client::WalArchive::EndTerm end_term = {});
   [[nodiscard]] size_t get_wal_bytes() const { return wal_.size(); }
   [[nodiscard]] Status upload(const Bucket& bucket) const;
 
@@ -42,8 +44,15 @@ struct ChunkLocation {
 /// By the end of the chunk's WAL.
 using ChunkLocations = std::map<Lsn, ChunkLocation>;
 
-/// Returns the last `max_count` chunks with WAL of each timeline. Reads only headers, and skips damaged ones.
-StatusOr<std::map<uint64_t, ChunkLocations>> list_last_chunks(const Bucket& bucket, size_t max_count);
+struct LastChunks {
+  /// The last chunks with WAL.
+  ChunkLocations locations;
+  /// The greatest end of any chunk with a term.
+  proto::CommittedPosition commit_position;
+};
+
+/// Returns up to `max_count` locations for each timeline. Reads only headers, and skips damaged ones.
+StatusOr<std::map<uint64_t, LastChunks>> list_last_chunks(const Bucket& bucket, size_t max_count);
 /// Returns the chunk's WAL if it passes its checksum.
 StatusOr<std::string> read_chunk(const Bucket& bucket, const ChunkLocation& location);
 

@@ -5,12 +5,10 @@
 #include "backup/garbage.h"
 #include "backup/jobs.h"
 #include "backup/object_copy.h"
-#include "backup/wal_comparison.h"
 #include "catalog/timeline_records.h"
 #include "consensus/term_history.h"
 #include "controller/backup/concurrency.h"
 #include "controller/backup/restoration.h"
-#include "controller/backup/run_records.h"
 #include "controller/backup/tenant_holds.h"
 #include "controller/operation/state_machine.h"
 #include "controller/tenant/archive_assessment.h"
@@ -97,6 +95,7 @@ Task<Status> copy_with_retries(BackupRun* run, uint64_t timeline) {
 Task<StatusOr<std::shared_ptr<BackupRun>>> BackupRun::begin(Cluster* cluster, proto::BackupBucket settings,
                                                             std::vector<std::string> tenant_names,
                                                             std::vector<uint64_t> held_timelines,
+                                                            uint64_t job_id,
                                                             const std::atomic<bool>* is_stopped) {
   const auto run = std::make_shared<BackupRun>(*cluster, std::move(settings), std::move(tenant_names));
   for (const uint64_t timeline : held_timelines) run->renewal_times_[timeline] = Clock::now();
@@ -104,18 +103,22 @@ Task<StatusOr<std::shared_ptr<BackupRun>>> BackupRun::begin(Cluster* cluster, pr
   const uint64_t catalog_id = cluster->node.catalog->get_header().catalog_id();
   const std::set<uint64_t> present_timelines = backup::list_known_timelines(run->all_records_);
   const auto own_tenants = backup::find_last_records(run->all_records_);
+  const auto is_purged = [&](uint64_t timeline) {
+    return run->known_timelines_.contains(timeline) && !present_timelines.contains(timeline);
+  };
   const auto has_expired = [&](const TenantRecord& record) {
     // The run would replace this entry with the cluster's history, so its hold counts.
     if (own_tenants.contains(catalog::get_tenant_id(record)))
       return record.has_history_end() && has_retention_ended(record);
-    return has_expired_after_restoration(record, run->known_timelines_.contains(record.timeline()) &&
-                                                     !present_timelines.contains(record.timeline()));
+    return has_expired_after_restoration(record, is_purged(record.timeline()));
   };
+  CO_ASSIGN_OR_RETURN(backup::RestoredLsns purged_lsns, co_await read_restored_lsns(cluster));
+  std::erase_if(purged_lsns, [&](const auto& entry) { return !is_purged(entry.first); });
   CO_RETURN_IF_ERROR(co_await call_bucket([&] {
     StatusOr<backup::IndexWriter> writer = absl::AbortedError("");
     for (int attempt = 0; attempt < kMaxOpenAttemptCount && absl::IsAborted(writer.status()); ++attempt)
-      writer =
-          backup::IndexWriter::open(run->bucket_, catalog_id, run->all_records_, has_expired, is_stopped);
+      writer = backup::IndexWriter::open(run->bucket_, catalog_id, run->all_records_, has_expired, is_stopped,
+                                         purged_lsns);
     ASSIGN_OR_RETURN(run->writer_, std::move(writer));
     ASSIGN_OR_RETURN(run->last_chunks_, backup::list_last_chunks(run->bucket_, backup::kComparedPartCount));
     ASSIGN_OR_RETURN(run->diverged_timelines_, backup::list_diverged_timelines(run->bucket_));
@@ -127,19 +130,42 @@ Task<StatusOr<std::shared_ptr<BackupRun>>> BackupRun::begin(Cluster* cluster, pr
     run->known_lost_wal_[timeline] = backup::list_lost_wal(copy);
   // The previous run may have added a tenant since the first read.
   CO_RETURN_IF_ERROR(co_await run->refresh_records());
-  CO_ASSIGN_OR_RETURN(const PreviousRun previous, co_await read_previous_run(cluster, run->bucket_));
-  if (previous.is_unknown) CO_RETURN_IF_ERROR(co_await run->mark_unproven_copies());
+  CO_ASSIGN_OR_RETURN(const PreviousRun previous, co_await read_previous_run(cluster, run->bucket_, job_id));
+  if (previous.is_unknown || previous.is_interrupted)
+    CO_RETURN_IF_ERROR(co_await run->mark_unproven_copies(previous));
   run->run_record_ = previous.record;
-  CO_RETURN_IF_ERROR(co_await run->record_progress());
+  run->run_record_.set_job_id(job_id);
+  backup::StreamEnds stream_ends;
+  for (const auto& [timeline, chunks] : run->last_chunks_) {
+    stream_ends[timeline] = std::max(Lsn(chunks.commit_position.lsn()),
+                                     chunks.locations.empty() ? Lsn() : chunks.locations.rbegin()->first);
+  }
+  CO_RETURN_IF_ERROR(co_await run->record_progress(std::move(stream_ends)));
   co_return run;
 }
 
-Task<Status> BackupRun::record_progress() {
-  CO_ASSIGN_OR_RETURN(run_record_, co_await advance_run_record(&cluster_, bucket_, run_record_));
+Task<Status> BackupRun::record_progress(backup::StreamEnds stream_ends) {
+  proto::BackupRunRecord record = run_record_;
+  auto previous_lsns = std::exchange(*record.mutable_end_lsns(), {});
+  for (const auto& [timeline, copy] : committed_copies_) {
+    (*record.mutable_end_lsns())[timeline] =
+        std::max({previous_lsns[timeline], copy.end_lsn(), stream_ends[timeline].value});
+  }
+  CO_ASSIGN_OR_RETURN(run_record_, co_await advance_run_record(&cluster_, bucket_, std::move(record)));
   co_return OkStatus();
 }
 
-Task<Status> BackupRun::mark_unproven_copies() {
+backup::CopiedWal BackupRun::get_copied_wal(uint64_t timeline) {
+  return {.bucket = bucket_, .timeline = TimelineId(timeline), .chunks = last_chunks_[timeline].locations};
+}
+
+Task<StatusOr<Lsn>> BackupRun::find_copied_lsn(backup::CopiedWal copied) {
+  const auto copy = committed_copies_.find(copied.timeline.value);
+  const Lsn committed_lsn(copy == committed_copies_.end() ? 0 : copy->second.end_lsn());
+  co_return co_await call_bucket([&] { return copied.find_end(committed_lsn); });
+}
+
+Task<Status> BackupRun::mark_unproven_copies(PreviousRun previous) {
   std::vector<uint64_t> timelines;
   // A cluster that knows a tenant's last timeline has itself replaced the former ones.
   for (const auto& [id, last] : last_committed_records_) {
@@ -150,9 +176,15 @@ Task<Status> BackupRun::mark_unproven_copies() {
         !(last.has_history_end() && has_retention_ended(last)))
       timelines.push_back(last.timeline());
   }
-  for (const Status& status :
-       co_await run_for_each(timelines.size(), kConcurrentTimelineCount,
-                             [&](size_t index) { return store_divergence_marker(timelines[index]); }))
+  const auto mark_copy = [&](size_t index) -> Task<Status> {
+    const uint64_t timeline = timelines[index];
+    if (previous.record.end_lsns().contains(timeline)) {
+      CO_ASSIGN_OR_RETURN(const Lsn copied_lsn, co_await find_copied_lsn(get_copied_wal(timeline)));
+      if (copied_lsn <= Lsn(previous.record.end_lsns().at(timeline))) co_return OkStatus();
+    }
+    co_return co_await store_divergence_marker(timeline);
+  };
+  for (const Status& status : co_await run_for_each(timelines.size(), kConcurrentTimelineCount, mark_copy))
     CO_RETURN_IF_ERROR(status);
   co_return OkStatus();
 }
@@ -292,13 +324,9 @@ Task<Status> BackupRun::check_stored_divergence(TenantRecord record, uint64_t ti
 
 Task<Status> BackupRun::compare_wal(TenantRecord record) {
   const uint64_t timeline = record.timeline();
-  const backup::CopiedWal copied{
-      .bucket = bucket_, .timeline = TimelineId(timeline), .chunks = last_chunks_[timeline]};
-  const Lsn committed_lsn(committed_copies_.contains(timeline) ? committed_copies_.at(timeline).end_lsn()
-                                                               : 0);
+  const backup::CopiedWal copied = get_copied_wal(timeline);
   // The cluster's end is read last, so that no stream can have passed it.
-  CO_ASSIGN_OR_RETURN(const Lsn copied_lsn,
-                      co_await call_bucket([&] { return copied.find_end(committed_lsn); }));
+  CO_ASSIGN_OR_RETURN(const Lsn copied_lsn, co_await find_copied_lsn(copied));
   if (copied_lsn == Lsn()) co_return OkStatus();
   CO_ASSIGN_OR_RETURN(const Lsn own_lsn, co_await archive_committed_wal(record));
   // A restore after a loss of nodes, and a restoration, can end a history before its copy.
@@ -335,14 +363,22 @@ Task<StatusOr<proto::LogState>> BackupRun::read_committed_log(TenantRecord recor
 Task<StatusOr<bool>> BackupRun::compare_terms(TenantRecord record, Lsn copied_lsn) {
   if (copied_lsn <= Lsn(record.start_lsn())) co_return true;
   if (record.has_history_end() || !committed_copies_.contains(record.timeline())) co_return false;
-  const proto::CommittedPosition position = committed_copies_.at(record.timeline()).commit_position();
+  const std::vector<proto::CommittedPosition> positions = {
+      committed_copies_.at(record.timeline()).commit_position(),
+      last_chunks_[record.timeline()].commit_position};
   CO_ASSIGN_OR_RETURN(const proto::LogState log, co_await read_committed_log(record));
-  if (position.lsn() > get_stored_commit_lsn(log)) co_return false;
-  if (!log_client::contains_end(log, position))
-    co_return co_await record_divergence(record, fmt::format("other commits before {}", Lsn(position.lsn())));
-  // Streamed WAL has no term, so the term of `position` must reach the copy's end.
   const proto::TermStart& term = consensus::find_end_term(log.history(), copied_lsn);
-  co_return position.term() != 0 && term.term() == position.term() && term.nonce() == position.nonce();
+  bool contains_copy = false;
+  for (const proto::CommittedPosition& position : positions) {
+    if (position.lsn() > get_stored_commit_lsn(log)) continue;
+    if (!log_client::contains_end(log, position))
+      co_return co_await record_divergence(record,
+                                           fmt::format("other commits before {}", Lsn(position.lsn())));
+    // WAL objects have no term, so the term of `position` must reach the copy's end.
+    contains_copy |=
+        position.term() != 0 && term.term() == position.term() && term.nonce() == position.nonce();
+  }
+  co_return contains_copy;
 }
 
 bool BackupRun::has_final_copy(uint64_t timeline) const {

@@ -1,7 +1,10 @@
 #pragma once
 
 #include "backup/index.h"
+#include "backup/stream_ends.h"
+#include "backup/wal_comparison.h"
 #include "backup/wal_gaps.h"
+#include "controller/backup/run_records.h"
 #include "controller/cluster.h"
 
 namespace baton::controller {
@@ -10,10 +13,12 @@ namespace baton::controller {
 class BackupRun {
  public:
   /// Empty `tenant_names` select all tenants. The run renews the holds of `held_timelines`, and releases each
-  /// once the index has its final copy. `is_stopped` is that of IndexWriter::open.
+  /// once the index has its final copy. `job_id` is that of read_previous_run, and `is_stopped` that of
+  /// IndexWriter::open.
   static Task<StatusOr<std::shared_ptr<BackupRun>>> begin(Cluster* cluster, proto::BackupBucket settings,
                                                           std::vector<std::string> tenant_names,
                                                           std::vector<uint64_t> held_timelines,
+                                                          uint64_t job_id = 0,
                                                           const std::atomic<bool>* is_stopped = nullptr);
 
   /// Reads the records from etcd.
@@ -26,7 +31,8 @@ class BackupRun {
   /// gets the result at the next commit_index.
   Task<StatusOr<bool>> copy_timeline(uint64_t timeline);
   /// Makes the run unknown to every earlier snapshot of the site, also to one that was taken during the run.
-  Task<Status> record_progress();
+  /// `stream_ends` are the positions that its streams have reached.
+  Task<Status> record_progress(backup::StreamEnds stream_ends = {});
   /// With `may_skip`, an unchanged index is not written. Returns Aborted once another run has begun.
   Task<Status> commit_index(bool may_skip = false);
   /// Without `includes_objects`, it deletes only batches.
@@ -63,8 +69,11 @@ class BackupRun {
   /// Returns whether the keepers' terms prove that the cluster has the copy up to `copied_lsn`. Fails if they
   /// show a divergence.
   Task<StatusOr<bool>> compare_terms(proto::TenantRecord record, Lsn copied_lsn);
-  /// Stores a divergence marker for each copy that an unknown run may have extended.
-  Task<Status> mark_unproven_copies();
+  /// Stores a divergence marker for each copy that an unknown or interrupted run may have extended.
+  Task<Status> mark_unproven_copies(PreviousRun previous);
+  [[nodiscard]] backup::CopiedWal get_copied_wal(uint64_t timeline);
+  /// Returns the greatest position that the bucket has of `timeline`, with or without gaps.
+  Task<StatusOr<Lsn>> find_copied_lsn(backup::CopiedWal copied);
   [[nodiscard]] Status check_last_timeline(const proto::TenantRecord& record) const;
   Task<Status> check_former_timelines(proto::TenantRecord record);
   Task<Status> compare_wal(proto::TenantRecord record);
@@ -108,7 +117,7 @@ class BackupRun {
   backup::Records committed_records_;
   std::map<TenantId, proto::TenantRecord> last_committed_records_;
   /// What the batches had when the run began, by unverified timeline.
-  std::map<uint64_t, backup::ChunkLocations> last_chunks_;
+  std::map<uint64_t, backup::LastChunks> last_chunks_;
   std::set<uint64_t> verified_timelines_;
   /// The timelines with a divergence marker in the bucket.
   std::set<uint64_t> diverged_timelines_;

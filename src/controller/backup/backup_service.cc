@@ -4,6 +4,7 @@
 #include "controller/backup/concurrency.h"
 #include "controller/backup/continuous_job.h"
 #include "controller/backup/restoration.h"
+#include "controller/backup/run_records.h"
 #include "controller/backup/tenant_holds.h"
 
 namespace baton::controller {
@@ -96,7 +97,9 @@ Task<StatusOr<proto::BackupReport>> BackupService::create_backup(proto::CreateBa
                          "the cluster has a continuous backup to {}: run `baton backup stop` first",
                          continuous_name);
   }
-  CO_RETURN_IF_ERROR((co_await BackupRun::begin(&cluster_, request.bucket(), {}, {})).status());
+  const uint64_t replaced_job_id = jobs.continuous ? jobs.continuous->id() : 0;
+  CO_RETURN_IF_ERROR(
+      (co_await BackupRun::begin(&cluster_, request.bucket(), {}, {}, replaced_job_id)).status());
   job.set_id(generate_random_id());
   *job.mutable_bucket() = request.bucket();
   CO_RETURN_IF_ERROR(co_await replace_continuous_job(&cluster_, job));
@@ -110,6 +113,8 @@ Task<StatusOr<proto::BackupReport>> BackupService::create_backup(proto::CreateBa
 
 Task<StatusOr<proto::Empty>> BackupService::stop_backup(proto::StopBackupRequest /*request*/) {
   if (!cluster_.node.object_store) co_return proto::Empty();
+  CO_ASSIGN_OR_RETURN(const backup::Jobs jobs, co_await read_jobs());
+  if (jobs.continuous) CO_RETURN_IF_ERROR(co_await record_job_interruption(&cluster_, jobs.continuous->id()));
   CO_RETURN_IF_ERROR(co_await replace_continuous_job(&cluster_, std::nullopt));
   co_await announce_changed_jobs();
   co_await cluster_.call_live_nodes<proto::StreamPositions>(

@@ -53,10 +53,12 @@ Task<Status> ContinuousBackup::update_index() {
     CO_ASSIGN_OR_RETURN(
         run_, co_await BackupRun::begin(&cluster_, job_.bucket(), {},
                                         {job_.held_timelines().begin(), job_.held_timelines().end()},
-                                        &is_stopped_));
+                                        job_.id(), &is_stopped_));
     spawn(cluster_.node.executor, verify_histories(run_));
     catalog_version_.reset();
     for (auto& [timeline, state] : states_) state = {.is_copying = state.is_copying};
+    // Until a page server has the job, `backup stop` takes it for an interrupted one.
+    if (!is_stopped_) (co_await assign_streams()).IgnoreError();
   }
   const proto::CatalogSnapshot header = cluster_.node.catalog->get_header();
   if (const std::pair version(header.restore_count(), header.tenant_revision());
@@ -232,9 +234,13 @@ Task<Status> ContinuousBackup::record_progress() {
   const std::shared_ptr<BackupRun> run = run_;
   if (!run) co_return OkStatus();
   uint64_t lsn_sum = 0;
-  for (const auto& [timeline, copy] : run->get_committed_copies()) lsn_sum += get_position(timeline).lsn();
+  backup::StreamEnds ends;
+  for (const auto& [timeline, copy] : run->get_committed_copies()) {
+    ends[timeline] = Lsn(get_position(timeline).lsn());
+    lsn_sum += ends.at(timeline).value;
+  }
   if (lsn_sum == recorded_lsn_sum_) co_return OkStatus();
-  CO_RETURN_IF_ERROR(co_await run->record_progress());
+  CO_RETURN_IF_ERROR(co_await run->record_progress(std::move(ends)));
   recorded_lsn_sum_ = lsn_sum;
   co_return OkStatus();
 }

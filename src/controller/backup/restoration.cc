@@ -2,7 +2,6 @@
 
 #include <absl/time/time.h>
 
-#include "backup/index.h"
 #include "backup/jobs.h"
 #include "backup/verification.h"
 #include "backup/xid_ranges.h"
@@ -27,6 +26,7 @@ using catalog::get_tenant_id;
 using proto::RestoreObjectsRequest;
 using proto::TenantRecord;
 
+constexpr const char* kRestoredEndPrefix = "/baton/v1/restored_ends/";
 constexpr size_t kConcurrentTimelineCount = 32;
 constexpr Duration kStartTimeout = 30s;
 constexpr int kMaxPinAttemptCount = 10;
@@ -149,6 +149,7 @@ class Restoration {
     // A family's members must all be in the bucket before one of them can expire and delete layers.
     co_await run_step(&Restoration::restore_metadata);
     co_await run_step(&Restoration::undelete_tenant);
+    co_await run_step(&Restoration::store_restored_end);
     for (const Adoption& adoption : adoptions_) {
       if (adoption.is_continued && adoption.status.ok()) continue;
       auto& entry = *report_.add_entries() =
@@ -358,6 +359,17 @@ class Restoration {
     co_return add_context(status, "the tenant is restored, but runs no scheduled job until it starts");
   }
 
+  Task<Status> store_restored_end(Adoption* adoption) {
+    if (!is_last_timeline(adoption->record)) co_return OkStatus();
+    proto::RestoredEnd end;
+    end.set_timeline(adoption->record.timeline());
+    end.set_lsn(backup::get_min_end_lsn(adoption->record.history_end()));
+    co_return co_await cluster_.call_etcd([&](catalog::EtcdClient& etcd) {
+      return etcd.put(kRestoredEndPrefix + to_string(TimelineId(end.timeline())), encode_stored_message(end))
+          .status();
+    });
+  }
+
   /// Ends the adoption of each timeline that is restored, once its tenant's last one is.
   Task<Status> start_retentions() {
     backup::Records records = backup::list_records(index_);
@@ -452,6 +464,19 @@ Task<Status> copy_pinned_objects(Cluster* cluster, proto::BackupJob job) {
 Task<StatusOr<proto::BackupReport>> restore_backup(Cluster* cluster, proto::RestoreBackupRequest request) {
   Restoration restoration(*cluster, std::move(request));
   co_return co_await restoration.run();
+}
+
+Task<StatusOr<backup::RestoredLsns>> read_restored_lsns(Cluster* cluster) {
+  CO_ASSIGN_OR_RETURN(const catalog::KeyRange range,
+                      co_await cluster->call_etcd(
+                          [](catalog::EtcdClient& etcd) { return etcd.get_prefix(kRestoredEndPrefix); }));
+  backup::RestoredLsns lsns;
+  for (const catalog::KeyValue& stored : range.entries) {
+    proto::RestoredEnd end;
+    CO_RETURN_IF_ERROR(add_context(decode_stored_message(stored.value, end), stored.key));
+    lsns[end.timeline()] = end.lsn();
+  }
+  co_return lsns;
 }
 
 Task<Status> finish_restoration(Cluster* cluster, proto::BackupJob job) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "backup/index.h"
 #include "controller/cluster.h"
 #include "protocol/backup.pb.h"
 
@@ -8,6 +9,9 @@ namespace baton::controller {
 /// Stores the selected timelines of a backup as archived histories, and undeletes their tenants. It copies no
 /// layer, but stores a job for finish_restoration. A repetition continues an interrupted call.
 Task<StatusOr<proto::BackupReport>> restore_backup(Cluster* cluster, proto::RestoreBackupRequest request);
+
+/// Returns the last timeline of each tenant that restore_backup has restored, also after its purge.
+Task<StatusOr<backup::RestoredLsns>> read_restored_lsns(Cluster* cluster);
 
 /// Has page servers copy the job's remaining objects into the cluster's own bucket, and then removes the job.
 /// Returns DataLoss if only damaged or missing objects remain, of a tenant that is not purged.

@@ -169,6 +169,16 @@ void add_blocking_handler(node::Node& node, StatusOr<Reply> (*handler)(const nod
   });
 }
 
+const Executor& get_stream_executor() {
+  static const Executor executor = node::start_event_loops("ps-backup", 1).front();
+  return executor;
+}
+
+WalStreams& get_streams(node::Node& node) {
+  static WalStreams streams(node, get_stream_executor());
+  return streams;
+}
+
 }  // namespace
 
 void add_backup_handlers(node::Node& node) {
@@ -177,10 +187,11 @@ void add_backup_handlers(node::Node& node) {
   add_blocking_handler(node, restore_objects);
   node.router->add_async_handler<proto::SetBackupStreamsRequest>(
       [&node](proto::SetBackupStreamsRequest request) {
-        static const Executor executor = node::start_event_loops("ps-backup", 1).front();
-        static WalStreams streams(node, executor);
-        return run_on(executor, streams.set_streams(std::move(request)));
+        return run_on(get_stream_executor(), get_streams(node).set_streams(std::move(request)));
       });
+  node.router->add_async_handler<proto::GetStreamedJobRequest>([&node](const proto::GetStreamedJobRequest&) {
+    return run_on(get_stream_executor(), get_streams(node).get_job());
+  });
 }
 
 }  // namespace baton::pageserver

@@ -48,12 +48,18 @@ Task<StatusOr<proto::StreamPositions>> WalStreams::set_streams(proto::SetBackupS
     if (!stream || stream->position.lsn() < position.lsn()) {
       const TimePoint is_busy_until = stream ? stream->is_busy_until : TimePoint::min();
       if (stream) stream->is_stopped = true;
-      stream = std::make_shared<Stream>(position, is_busy_until);
+      stream = std::make_shared<Stream>(Stream{.position = position, .is_busy_until = is_busy_until});
       spawn(executor_, run_stream(stream));
     }
     *reply.add_positions() = stream->position;
   }
   stop_streams_except(timelines);
+  co_return reply;
+}
+
+Task<StatusOr<proto::StreamedJob>> WalStreams::get_job() {
+  proto::StreamedJob reply;
+  reply.set_job_id(job_.id());
   co_return reply;
 }
 
@@ -122,18 +128,21 @@ Task<Status> WalStreams::copy_committed_wal(Stream* stream, log_client::LogReade
   while (Lsn(stream->position.lsn()) < commit_lsn) {
     const Lsn lsn(stream->position.lsn());
     std::string wal;
+    log_client::WalArchive::EndTerm end_term{};
     while (lsn + wal.size() < commit_lsn && wal.size() < kMaxReadBytes) {
       CO_ASSIGN_OR_RETURN(const auto chunk, co_await reader->read(lsn + wal.size(), 200ms));
       if (stream->is_stopped) co_return OkStatus();
       wal += chunk.wal;
+      if (!chunk.wal.empty()) end_term = {chunk.end_term, chunk.end_nonce};
     }
     proto::StreamPosition end = stream->position;
     end.set_lsn(lsn.value + wal.size());
     if (Lsn(end.lsn()) >= commit_lsn) end.set_time_us(time_us);
     if (wal.size() > kMaxChunkBytes) stream->is_busy_until = Clock::now() + kBusyDuration;
     CO_RETURN_IF_ERROR(co_await (Clock::now() < stream->is_busy_until ? upload_wal_objects(timeline, lsn, wal)
-                                                                      : add_to_batch(end, wal)));
+                                                                      : add_to_batch(end, wal, end_term)));
     stream->position = end;
+    stream->end_term = end_term;
     streamed_bytes.Increment(static_cast<double>(wal.size()));
   }
   stream->position.set_time_us(time_us);
@@ -152,9 +161,10 @@ Task<Status> WalStreams::upload_wal_objects(TimelineId timeline, Lsn lsn, std::s
   co_return OkStatus();
 }
 
-Task<Status> WalStreams::add_to_batch(proto::StreamPosition end, std::string_view wal) {
+Task<Status> WalStreams::add_to_batch(proto::StreamPosition end, std::string_view wal,
+                                      log_client::WalArchive::EndTerm end_term) {
   const std::shared_ptr<Batch> batch = open_batch_;
-  batch->content.add_chunk(end, wal);
+  batch->content.add_chunk(end, wal, end_term);
   while (!batch->result) co_await batch_finished_.wait();
   co_return *batch->result;
 }
@@ -169,7 +179,8 @@ Task<> WalStreams::upload_batches() {
       continue;
     upload_time = Clock::now();
     const std::shared_ptr<Batch> batch = std::exchange(open_batch_, std::make_shared<Batch>());
-    for (const auto& [timeline, stream] : streams_) batch->content.add_chunk(stream->position, {});
+    for (const auto& [timeline, stream] : streams_)
+      batch->content.add_chunk(stream->position, {}, stream->end_term);
     const backup::Bucket bucket = backup::open_bucket(job_.bucket());
     batch->result =
         co_await run_blocking(batch_pool.get_executor(), [&] { return batch->content.upload(bucket); });

@@ -15,11 +15,14 @@ class WalStreams {
   WalStreams(node::Node& node, const Executor& executor);
 
   Task<StatusOr<proto::StreamPositions>> set_streams(proto::SetBackupStreamsRequest request);
+  Task<StatusOr<proto::StreamedJob>> get_job();
 
  private:
   struct Stream {
     /// Advances only once the bucket has the WAL below it.
     proto::StreamPosition position;
+    /// Of the byte before `position`.
+    log_client::WalArchive::EndTerm end_term{};
     /// Such a stream writes WAL objects of its own.
     TimePoint is_busy_until = TimePoint::min();
     bool is_stopped = false;
@@ -34,7 +37,8 @@ class WalStreams {
   /// Returns a committed position, with a time before which every acknowledged commit is below it.
   Task<StatusOr<proto::StreamPosition>> find_commit_position(catalog::TenantPtr tenant);
   Task<Status> upload_wal_objects(TimelineId timeline, Lsn lsn, std::string_view wal);
-  Task<Status> add_to_batch(proto::StreamPosition end, std::string_view wal);
+  Task<Status> add_to_batch(proto::StreamPosition end, std::string_view wal,
+                            log_client::WalArchive::EndTerm end_term);
   Task<> upload_batches();
   void stop_streams_except(const std::set<uint64_t>& timelines);
 

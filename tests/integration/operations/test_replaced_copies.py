@@ -1,5 +1,6 @@
 """A backup replaces or deletes a part of its copy only if the cluster's history contains that part."""
 
+import contextlib
 import json
 import shutil
 import subprocess
@@ -24,6 +25,12 @@ def take_snapshot(site, snapshot_directory):
     site.stop()
     subprocess.run(["cp", "-a", "--sparse=always", site.directory, snapshot_directory], check=True)
     start_without_main(site)
+
+
+def take_live_snapshot(site, snapshot_directory):
+    processes = [process for node in site.get_status()["nodes"] if node["pid"] for process in freeze_tree(node["pid"])]
+    subprocess.run(["cp", "-a", "--sparse=always", site.directory, snapshot_directory], check=True)
+    resume_processes(processes)
 
 
 def revert_site(site, snapshot_directory):
@@ -72,9 +79,26 @@ def test_old_rehearsal_does_not_take_over_a_copy_with_later_commits(cluster, sit
     destroy_site(cluster)
     assert 'later commits of tenant "depot"' in bucket.read_error(site, "create")
     site.run("tenant", "delete", "depot", "--purge")
+    assert 'later commits of tenant "depot"' in bucket.read_error(site, "create")
     bucket.run_backup(site, "restore", "--accept-data-loss")
     assert list_items(site.get_url("depot")) == [1]
     bucket.run_backup(site, "create")
+
+
+@pytest.mark.parametrize("kept_names", [[], ["depot"]], ids=["all", "one"])
+def test_recovered_site_takes_over_the_copy_of_a_tenant_that_it_has_purged(site, bucket, kept_names):
+    for name in ["preview", *kept_names]:
+        site.create_tenant(name, "--no-start")
+    bucket.run_backup(site, "create")
+    site.destroy()
+    start_without_main(site)
+    bucket.run_backup(site, "restore", "--accept-data-loss")
+    site.run("tenant", "delete", "preview", "--purge")
+    site.create_tenant("new", "--no-start")
+
+    bucket.run_backup(site, "create")
+
+    assert {entry["name"] for entry in bucket.read_report(site, "verify")["timelines"]} == {"new", *kept_names}
 
 
 def test_old_rehearsal_does_not_take_over_the_held_copy_of_a_moved_tenant(cluster, site, bucket):
@@ -299,6 +323,89 @@ def test_snapshot_during_a_continuous_backup_does_not_know_its_later_commits(sit
     assert "keeps its copy" in bucket.read_error(site, "create")
     bucket.run_backup(bucket, "restore", "--accept-data-loss")
     assert list_items(bucket.get_url("restored")) == expected
+
+
+def stream_marker_row(bucket, url, text):
+    """Returns once a batch has the commit, which needs no controller."""
+
+    def is_streamed():
+        client = make_s3_client(bucket)
+        with contextlib.suppress(client.exceptions.NoSuchKey):
+            keys = list_objects(bucket, "/batches/")
+            return any(text.encode() in client.get_object(Bucket="baton", Key=key)["Body"].read() for key in keys)
+
+    run_sql(url, f"SELECT pg_logical_emit_message(true, 'test', '{text}')")
+    wait_until(is_streamed, f"a batch with {text!r}")
+
+
+@pytest.mark.parametrize("name, is_stopped", [("active", True), ("restored", True), ("restored", False)])
+def test_snapshot_without_a_controller_does_not_hide_streamed_commits(site, bucket, tmp_path, name, is_stopped):
+    url = create_item_tenant(site, name)
+    bucket.run_backup(site, "create", "--continuous")
+    insert_item(url, 1)
+    wait_for_streams(site)
+    site.stop_node("controller-1")
+    take_live_snapshot(site, tmp_path / "snapshot")
+    insert_item(url, 2)
+    stream_marker_row(bucket, url, "after the snapshot")
+
+    bucket.stop_node("blob-1")
+    revert_site(site, tmp_path / "snapshot")
+    if is_stopped:
+        site.run("backup", "stop")
+    end_timelines_without_compared_wal(site, [name])
+    bucket.start_node("blob-1")
+
+    if is_stopped:
+        assert "keeps its copy" in bucket.read_error(site, "create")
+    else:
+        wait_until(lambda: "keeps its copy" in site.run("backup", "status", check=False).stderr, "the refusal")
+    bucket.run_backup(bucket, "restore", "--accept-data-loss")
+    assert list_items(bucket.get_url(name)) == [1, 2]
+
+
+@pytest.mark.parametrize("restarted_part", ["controller", "site"])
+def test_continuous_backup_that_no_snapshot_has_interrupted_needs_no_wal_to_compare(site, bucket, restarted_part):
+    url = create_item_tenant(site, "restored")
+    bucket.run_backup(site, "create", "--continuous")
+    insert_item(url, 1)
+    wait_for_streams(site)
+    site.stop_node("controller-1")
+    stream_marker_row(bucket, url, "after the last record")
+    bucket.stop_node("blob-1")
+    site.start_node("controller-1")
+    site.run("backup", "stop")
+    if restarted_part == "site":
+        site.stop()
+        start_without_main(site)
+    end_timelines_without_compared_wal(site, ["restored"])
+    bucket.start_node("blob-1")
+
+    # Unlike the retention, this test has deleted WAL of restore points.
+    assert "lacks restore points" in bucket.read_error(site, "create")
+    bucket.run_backup(site, "create")
+    assert not list_objects(bucket, "diverged/")
+
+
+def test_term_of_the_streamed_wal_proves_a_copy_after_an_unknown_run(site, bucket):
+    url = create_item_tenant(site, "depot")
+    bucket.run_backup(site, "create", "--continuous")
+    site.run("tenant", "swap", "depot")
+    insert_item(url, 1)
+    wait_for_streams(site)
+    site.run("backup", "stop")
+    end_timelines_without_compared_wal(site, ["depot"])
+    [key] = list_etcd_keys(site, "/baton/v1/backup_runs/")
+    call_etcd(site, "kv/deleterange", {"key": encode_base64(key)})
+    remove_objects(site, "backup-runs/")
+
+    # Unlike the retention, this test has deleted WAL of restore points.
+    assert "lacks restore points" in bucket.read_error(site, "create")
+    bucket.run_backup(site, "create")
+
+    assert not list_objects(bucket, "diverged/")
+    bucket.run_backup(bucket, "restore", "--accept-data-loss")
+    assert list_items(bucket.get_url("depot")) == [1, 3, 4]
 
 
 @pytest.mark.parametrize("lost_record", ["etcd", "bucket", "second_bucket"])
