@@ -124,17 +124,24 @@ StatusOr<BackupReport> read_status(ClusterClient& cluster) {
   }
 }
 
-/// Returns the first status without `count_pending` items, or one whose errors have lasted.
+bool has_backup_error(const BackupReport& report) {
+  return !report.error().empty() ||
+         !std::ranges::all_of(report.entries(), &std::string::empty, &BackupReport::Entry::error);
+}
+
+bool has_restoration_error(const BackupReport& report) { return !report.restoration_error().empty(); }
+
+/// Returns the first status without `count_pending` items, or one for which `has_error` has lasted.
 StatusOr<BackupReport> wait_for_status(ClusterClient& cluster, std::string_view description,
+                                       bool (*has_error)(const BackupReport&),
                                        const std::function<size_t(const BackupReport&)>& count_pending) {
   TimePoint progress_time = Clock::now();
   for (TimePoint success_time = Clock::now();; std::this_thread::sleep_for(250ms)) {
     ASSIGN_OR_RETURN(BackupReport report, read_status(cluster));
-    if (report.error().empty() && report.restoration_error().empty() &&
-        std::ranges::all_of(report.entries(), &std::string::empty, &BackupReport::Entry::error))
-      success_time = Clock::now();
+    const TimePoint now = Clock::now();
+    if (!has_error(report)) success_time = now;
     const size_t pending_count = count_pending(report);
-    if (pending_count == 0 || Clock::now() > success_time + kMaxErrorDuration) return report;
+    if (pending_count == 0 || now > success_time + kMaxErrorDuration) return report;
     if (Clock::now() < progress_time + kProgressInterval) continue;
     progress_time = Clock::now();
     fmt::print(stderr, "waiting for {} {}; the cluster continues if this command ends\n", pending_count,
@@ -179,7 +186,8 @@ Status create_backup(ClusterClient& cluster, const Options& options) {
     return entry.state() == "active" ? entry.time_us() < reply.time_us()
                                      : entry.end_lsn() == 0 || entry.lacks_end();
   };
-  ASSIGN_OR_RETURN(const auto report, wait_for_status(cluster, "timelines", [&](const BackupReport& status) {
+  ASSIGN_OR_RETURN(const auto report,
+                   wait_for_status(cluster, "timelines", has_backup_error, [&](const BackupReport& status) {
                      return std::max<size_t>(std::ranges::count_if(status.entries(), is_pending),
                                              status.is_starting() ? 1 : 0);
                    }));
@@ -233,11 +241,13 @@ Status restore_backup(ClusterClient& cluster, const Options& options) {
   fmt::print(stderr,
              "the tenants accept connections, and need the second bucket until their data is copied\n");
   if (options.skips_wait) return wal_status;
-  ASSIGN_OR_RETURN(
-      const auto status, wait_for_status(cluster, "restorations", [](const BackupReport& current) -> size_t {
-        if (current.is_restoration_stopped()) return 0;
-        return std::max<size_t>(current.restoration_count(), current.restoration_error().empty() ? 0 : 1);
-      }));
+  ASSIGN_OR_RETURN(const auto status, wait_for_status(cluster, "restorations", has_restoration_error,
+                                                      [](const BackupReport& current) -> size_t {
+                                                        if (current.is_restoration_stopped()) return 0;
+                                                        return std::max<size_t>(
+                                                            current.restoration_count(),
+                                                            current.restoration_error().empty() ? 0 : 1);
+                                                      }));
   if (!status.restoration_error().empty()) return absl::UnavailableError(status.restoration_error());
   fmt::print(stderr, "the cluster's own bucket has all restored data\n");
   return wal_status;

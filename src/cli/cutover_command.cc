@@ -164,7 +164,9 @@ Status run_in_write_block(const WriteBlock& block, std::string_view database_nam
   if (status.ok()) status = block.commit(stream.slot_name);
   if (status.ok()) return status;
   const Status undo_status = block.undo();
-  if (undo_status.ok()) remove_write_guards(stream.source_database);
+  // The guards of another tenant's cutover last as long as its block.
+  if (undo_status.ok() && !block.has_committed_cutover().value_or(false))
+    remove_write_guards(stream.source_database);
   return add_context(status, undo_status.ok()
                                  ? fmt::format("{} has its own settings again", database_name)
                                  : fmt::format("{} is still blocked ({})", database_name, undo_status));

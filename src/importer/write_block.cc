@@ -12,7 +12,7 @@ namespace {
 /// The parameter baton_import.cutover has the id of a cutover or the word "committed", and the original
 /// CONNECTION LIMIT and default_transaction_read_only. It is void if somebody has reopened the database.
 constexpr std::string_view kStateQuery = R"(
-  SELECT datname, owner, concat(connection_limit, ',', read_only) AS original,
+  SELECT datname, owner, committed_slot, concat(connection_limit, ',', read_only) AS original,
     format(CASE WHEN current_setting('is_superuser')::bool
              THEN 'ALTER DATABASE %1$I RESET baton_import.cutover; ALTER DATABASE %1$I RESET baton_import.slot; '
              ELSE '' END
@@ -20,17 +20,18 @@ constexpr std::string_view kStateQuery = R"(
            datname, connection_limit, coalesce(quote_literal(nullif(read_only, '')), 'DEFAULT')) AS undo
   FROM pg_database d,
     LATERAL (SELECT max(value) FILTER (WHERE name = 'baton_import.cutover' AND datconnlimit = 0),
+                    max(value) FILTER (WHERE name = 'baton_import.slot' AND datconnlimit = 0),
                     max(value) FILTER (WHERE name = 'default_transaction_read_only')
              FROM pg_db_role_setting, unnest(setconfig) AS setting,
                split_part(setting, '=', 1) AS name, split_part(setting, '=', 2) AS value
-             WHERE setdatabase = d.oid AND setrole = 0) AS stored(record, current_read_only),
+             WHERE setdatabase = d.oid AND setrole = 0) AS stored(record, committed_slot, current_read_only),
     LATERAL (SELECT split_part(record, ',', 1), coalesce(split_part(record, ',', 2)::int, datconnlimit),
                     coalesce(split_part(record, ',', 3), current_read_only))
       AS parsed(owner, connection_limit, read_only)
   WHERE datname = current_database())";
 
 constexpr std::string_view kAddRecord = R"(
-  IF state.owner IS DISTINCT FROM 'committed' THEN
+  IF state.committed_slot ISNULL THEN
     EXECUTE format('ALTER DATABASE %I RESET baton_import.slot', state.datname);
   END IF;
   EXECUTE format('ALTER DATABASE %I SET baton_import.cutover = %L', state.datname,
@@ -74,7 +75,12 @@ constexpr Duration kOpenTransactionTimeout = 3s;
 
 constexpr std::string_view kUndo = R"(
   IF state.owner <> cutover_id THEN RAISE 'another cutover is running, or has copied all data'; END IF;
-  IF state.owner = cutover_id THEN EXECUTE state.undo; END IF;)";
+  IF state.owner = cutover_id THEN
+    EXECUTE state.undo;
+    IF state.committed_slot NOTNULL THEN
+      EXECUTE format('ALTER DATABASE %I SET baton_import.slot = %L', state.datname, state.committed_slot);
+    END IF;
+  END IF;)";
 
 constexpr std::string_view kRemoveRecord =
     "EXECUTE format('ALTER DATABASE %I RESET baton_import.cutover', state.datname);";
@@ -208,6 +214,13 @@ StatusOr<bool> WriteBlock::is_committed(const std::string& slot_name) const {
     SELECT 'baton_import.slot=' || $1 = ANY (setconfig) FROM pg_db_role_setting JOIN pg_database ON setdatabase = oid
     WHERE datname = current_database() AND setrole = 0 AND datconnlimit = 0)",
                                                        {slot_name}));
+  return result == "t";
+}
+
+StatusOr<bool> WriteBlock::has_committed_cutover() const {
+  ASSIGN_OR_RETURN(const std::string result,
+                   run_query(source_database_,
+                             fmt::format("SELECT committed_slot NOTNULL FROM ({}) AS state", kStateQuery)));
   return result == "t";
 }
 

@@ -33,6 +33,8 @@ class WriteBlock {
   [[nodiscard]] Status commit(std::string_view slot_name) const;
   /// Returns whether the last `commit` was for `slot_name`, and the database is still closed.
   [[nodiscard]] StatusOr<bool> is_committed(const std::string& slot_name) const;
+  /// Like is_committed, for any tenant.
+  [[nodiscard]] StatusOr<bool> has_committed_cutover() const;
   /// Restores the original settings. Fails if the block is committed, or another cutover has taken it over.
   [[nodiscard]] Status undo() const;
   /// Removes the record of the original settings from a committed block.

@@ -210,6 +210,20 @@ def test_superuser_can_drop_only_the_schema_of_the_guards_in_a_closed_source(sha
         assert execute_on(depot.url, "SELECT tgname FROM pg_trigger UNION SELECT evtname FROM pg_event_trigger") == []
 
 
+def test_failed_cutover_keeps_the_guards_of_another_tenants_cutover(cluster):
+    with start_source(cluster) as depot:
+        prepare_direction(depot, is_back=False)
+        cluster.run("tenant", "import", "trial", "--follow", "--from", depot.url, "--set=shared_buffers=32MB")
+        execute_on(cluster.get_url("trial"), INSERT_PARCEL)
+        depot.run("cutover")
+
+        result = cluster.run("tenant", "cutover", "trial", "--from", depot.url, check=False)
+
+        assert result.returncode == 1 and "the source has its own settings again" in result.stderr
+        with pytest.raises(psycopg.errors.ReadOnlySqlTransaction, match="a cutover has closed the database"):
+            execute_on(depot.url, f"BEGIN READ WRITE; {INSERT_PARCEL}; COMMIT")
+
+
 def test_closed_source_refuses_writes_to_the_table_of_an_extension(shared_cluster):
     build_extensions()
     with start_source(shared_cluster, shared_preload_libraries="pg_cron", **{"cron.database_name": "depot"}) as depot:
