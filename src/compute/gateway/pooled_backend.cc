@@ -272,6 +272,7 @@ void start_task() {
     case SessionTask::kServe:
       return session::attach_session(claimed_session->handle);
     case SessionTask::kOpen:
+      session::clear_previous_settings();
       if (!session::lock_database_for_login()) retire_backend();
       return open_claimed_session();
     case SessionTask::kReadLogin:

@@ -239,6 +239,10 @@ bool is_backend_outdated(SessionHandle session) {
   return has_outdated_definitions(get_stored_session(session)->id);
 }
 
+void clear_previous_settings() {
+  if (PooledSessionId != 0) clear_settings();
+}
+
 void open_session(SessionHandle session, std::span<const Entry> startup_parameters,
                   std::span<const Entry> moved_entries, const ClientTls& tls) {
   begin_attachment(session);

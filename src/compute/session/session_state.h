@@ -83,6 +83,10 @@ void drop_unnamed_statement(SessionHandle session, ChangeVisitor visit_change);
 /// function, a cast or an operator that has changed. Can raise an error.
 bool is_backend_outdated(SessionHandle session);
 
+/// Replaces the settings of the backend's previous session, if any, with the server's defaults. Call it
+/// before the login checks, while no session is attached.
+void clear_previous_settings();
+
 /// Initializes and attaches `session`, outside a transaction and after the login checks.
 /// `startup_parameters` are those of the client's start-up packet, including `options`.
 ///

@@ -275,6 +275,9 @@ class ClientSession {
   size_t client_output_start_ = 0;
   size_t fatal_error_bytes_ = 0;
   absl::btree_map<std::string, std::string> reported_parameters_;
+  /// The latest ParameterStatus message of each parameter during a repetition. Until that has matched, the
+  /// compute reports values that precede the SET statements whose completion the client has received.
+  absl::btree_map<std::string, std::string> withheld_parameter_reports_;
   /// The number of the oldest request whose reply is not yet released.
   uint64_t request_number_ = 1;
   /// Set by a Terminate message. The requests before it still run, but their replies may have no reader.

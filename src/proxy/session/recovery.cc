@@ -186,6 +186,7 @@ void ClientSession::detach() {
   expects_swap_ = false;
   setup_step_ = SetupStep::kDone;
   held_chunks_.clear();
+  withheld_parameter_reports_.clear();
   next_state_changes_.clear();
   next_state_offset_ = received_state_bytes_;
   held_bytes_.clear();

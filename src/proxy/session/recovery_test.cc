@@ -93,6 +93,19 @@ TEST_F(RecoveryTest, LoggedReplyNeedsNoSuccessor) {
   EXPECT_FALSE(session_.needs_compute());
 }
 
+TEST_F(RecoveryTest, RepetitionReportsOnlyParametersThatDifferAtItsEnd) {
+  const std::string local_encoding = "S:client_encoding\0LATIN1"s;
+  send_request("Q:begin");
+  EXPECT_EQ(deliver_reply("C:BEGIN C:SET " + local_encoding + " Z:T"), "C:BEGIN C:SET S:client_encoding Z:T");
+  crash_compute();
+  attach();
+  session_.handle_reply(
+      {.bytes = encode_words("S:client_encoding\0UTF8 S:TimeZone\0CET K Z:I"s), .consumed_input_bytes = 0});
+  confirm_tickets();
+  EXPECT_EQ(read_client(), "");
+  EXPECT_EQ(deliver_reply("C:BEGIN C:SET " + local_encoding + " Z:T"), "S:TimeZone");
+}
+
 TEST_F(RecoveryTest, TransactionThatALoggedCommitChainedIsLost) {
   show_result_in_transaction();
   send_request("Q:chain Q:update");

@@ -235,8 +235,12 @@ void ClientSession::forward_message(std::string_view message) {
   }
   if (setup_step_ == SetupStep::kFailTransaction) return check_lost_transaction_reply(message);
   if (setup_step_ != SetupStep::kDone) return forward_setup_message(message);
-  if (requests_.get_unanswered_count() == 0 || accept_match(view_.add_message(message)))
+  if (requests_.get_unanswered_count() == 0 || accept_match(view_.add_message(message))) {
     client_output_.append(message);
+  } else if (!view_.is_repeating()) {
+    for (const auto& [name, report] : std::exchange(withheld_parameter_reports_, {}))
+      forward_parameter_status(report);
+  }
 }
 
 bool ClientSession::accept_match(ClientView::Match match) {
@@ -253,7 +257,12 @@ bool ClientSession::accept_match(ClientView::Match match) {
 
 void ClientSession::forward_parameter_status(std::string_view message) {
   std::string_view value = message.substr(kMessageHeaderBytes);
-  std::string& reported_value = reported_parameters_[std::string(consume_string(value).value_or(""))];
+  const std::string name(consume_string(value).value_or(""));
+  if (view_.is_repeating()) {
+    withheld_parameter_reports_[name] = message;
+    return;
+  }
+  std::string& reported_value = reported_parameters_[name];
   if (reported_value == value) return;
   reported_value = value;
   client_output_.append(message);

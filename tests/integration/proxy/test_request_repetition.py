@@ -92,3 +92,18 @@ def test_write_that_has_sent_a_notice_commits_only_with_the_same_notice(cluster)
             # The lock waits for an abandoned repetition.
             rows = client.query(f"BEGIN; LOCK {name}; TABLE {name}; COMMIT")
             assert rows == [("1",)] * ("C" in expected_types), name
+
+
+def test_repeated_transaction_start_reports_no_parameter_change(cluster):
+    with contextlib.closing(ProtocolClient(cluster.get_url(), client_encoding="UTF8")) as client:
+        client.query("BEGIN; SET LOCAL client_encoding = LATIN1")
+        client.query("SET standard_conforming_strings = off")
+        crash_primary(cluster)
+
+        # The reply includes every message since the crash.
+        messages = client.execute("SELECT chr(233), current_setting('standard_conforming_strings')")
+        assert [message for message in messages if message[0] in "DES"] == [("D", "\xe9", "off")]
+        assert [message[1] for message in client.execute("ROLLBACK") if message[0] == "S"] == [
+            b"client_encoding\0UTF8\0",
+            b"standard_conforming_strings\0on\0",
+        ]

@@ -4,7 +4,9 @@ from concurrent.futures import ThreadPoolExecutor
 
 import psycopg
 import pytest
+from psycopg.conninfo import make_conninfo
 
+from support.cluster import run_program
 from support.libpq_requests import read_result, send_query
 from support.postgres_suites import get_conninfo
 from support.storage import get_value
@@ -49,6 +51,15 @@ def test_new_session_is_refused_while_open_sessions_get_new_backends(admin, conn
     for connection in connections:
         connection.execute("BEGIN")
         assert get_value(connection, "SELECT session_user::regrole::oid") == role
+
+
+def test_login_does_not_use_the_previous_sessions_settings(shared_cluster, connect):
+    conninfo = make_conninfo(get_conninfo(shared_cluster, "main", "depot"), user="courier", password="secret")
+    with connect() as previous:
+        for _ in range(5):
+            previous.execute("SET client_min_messages = debug5")
+            # psql prints the notices of its login.
+            assert "DEBUG" not in run_program("psql", "-X", "-c", "SELECT", conninfo).stderr
 
 
 def test_system_user_names_the_authenticated_role(connect):
