@@ -20,5 +20,7 @@ Keepers of 0.2.0 report no space.
 **Open.** The keepers reserve nothing, so concurrent writes or other agents' stops can take the space, and the check misses uploads that stall only during the copy
 (`test_planned_swap_keeps_unlogged_rows_if_uploads_stall_during_their_copy` in `tests/known_issues`). The copy would have to watch the keepers' space and end the stop
 before they drop WAL. That was not tried.
+An independent tester (a model) showed the same for suspensions, which report nothing: four tenants with 100 MB each became idle in an outage, beside keepers with `disk_quota=256MB`.
+With two agents all four tables were emptied, and with one agent none.
 
 **Test.** `test_planned_swap_is_refused_while_keepers_have_no_space_for_the_unlogged_tables` in `tests/integration/log/test_full_keepers.py` failed without the fix.

@@ -14,5 +14,6 @@ A new slot starts from the other slots' horizon only.
 new field in a stored format.
 
 **Cost.** These commands hold their lock for up to 5 s longer right after such a swap. As in PostgreSQL, a replica that returns with an older snapshot can still move the horizon back.
+`CREATE INDEX` then fails with the same error on Debian's PostgreSQL 15.18, if a standby with `hot_standby_feedback` and no slot reconnects after a vacuum of the TOAST table.
 
 **Test.** `tests/integration/compute/test_horizon_after_swap.py`. Without the fix it stopped at the missing chunk. No wrong decoding was reproduced.
