@@ -73,7 +73,13 @@ Task<Status> ContinuousBackup::update_index() {
   start_due_copies();
   if (is_stopped_ || Clock::now() < commit_time_) co_return OkStatus();
   commit_time_ = TimePoint::max();
+  std::set<uint64_t> copied_timelines;
+  for (const auto& [timeline, state] : states_) {
+    if (state.copy_time) copied_timelines.insert(timeline);
+  }
   const Status status = co_await run_->commit_index(/*may_skip=*/true);
+  for (auto& [timeline, state] : states_)
+    state.is_committed |= status.ok() && copied_timelines.contains(timeline);
   if (!status.ok()) commit_time_ = Clock::now();
   if (absl::IsAborted(status)) run_.reset();
   co_return status;
@@ -138,7 +144,7 @@ Task<> ContinuousBackup::copy_timeline(std::shared_ptr<ContinuousBackup> self, s
   if (!is_complete.value_or(false) || run != self->run_) co_return;
   state.copy_time = Clock::now();
   // A versioned bucket keeps every index, so the copies that only replace streamed WAL share a write.
-  const bool is_streamed = run->get_committed_copies().contains(timeline) &&
+  const bool is_streamed = state.is_committed && run->get_committed_copies().contains(timeline) &&
                            self->cluster_.node.catalog->find_tenant(TimelineId(timeline));
   self->commit_time_ =
       std::min(self->commit_time_, Clock::now() + (is_streamed ? self->copy_interval_ / 30 : 0s));
@@ -256,7 +262,9 @@ proto::BackupReport ContinuousBackup::make_report() const {
   report.set_job_id(job_.id());
   report.set_bucket_name(backup::format_bucket_name(job_.bucket()));
   report.set_error(std::string((index_error_.ok() ? garbage_error_ : index_error_).message()));
-  report.set_is_starting(!run_);
+  report.set_is_starting(!run_ || std::ranges::any_of(run_->get_records(), [&](const auto& entry) {
+    return !states_.contains(entry.first) || !states_.at(entry.first).is_committed;
+  }));
   // The cached catalog also has the tenants that a failing run has never read.
   backup::Records records = run_ ? run_->get_records() : backup::Records();
   for (const catalog::TenantPtr& tenant : cluster_.node.catalog->list_tenants()) {

@@ -30,6 +30,8 @@ class ContinuousBackup : public std::enable_shared_from_this<ContinuousBackup> {
     bool is_copying = false;
     /// Of the latest complete copy.
     std::optional<TimePoint> copy_time;
+    /// The index was updated after the run's first complete copy, which has checked each object.
+    bool is_committed = false;
     TimePoint retry_time;
     Duration retry_delay{};
     Status error;

@@ -1,4 +1,4 @@
-"""An older copy of the cluster's bucket neither ends, revives nor blocks the continuous backup."""
+"""The continuous backup can be replaced, and an older copy of the cluster's bucket does not end, revive or block it."""
 
 import json
 import re
@@ -6,12 +6,14 @@ import threading
 import time
 from urllib.parse import urlsplit
 
+import pytest
+
 from support.control_plane import make_s3_client
 from support.holding_relay import HoldingRelay
-from support.items import create_item_tenant, insert_item, list_items
+from support.items import create_item_tenant, insert_item, list_items, run_sql
 from support.page_store import list_objects
 from support.restored_machines import copy_disks, restore_disks
-from support.second_bucket import wait_for_streams
+from support.second_bucket import destroy_site, wait_for_streams
 from support.tenant_records import rewrite_record
 from support.waiting import wait_until
 
@@ -25,6 +27,31 @@ def restart_controller(cluster):
 
 def get_continuous_bucket(cluster):
     return json.loads(cluster.run("backup", "status", "--json").stdout)["continuous_bucket"]
+
+
+@pytest.mark.parametrize("change", ["missing_layers", "passphrase"])
+def test_repeated_command_returns_once_the_index_has_a_new_copy(new_cluster, bucket, change):
+    cluster = new_cluster
+    cluster.start(node_options={"pageserver.memtable_size": "1MB"})
+    url = create_item_tenant(cluster, "depot")
+    if change == "missing_layers":
+        # The copy of these layers takes longer than the start of the stream.
+        run_sql(url, "INSERT INTO item SELECT generate_series(1, 1500000)")
+    cluster.run("tenant", "delete", "main", "--purge")
+    cluster.run("tenant", "flush", "depot")
+    bucket.run_backup(cluster, "create", "--continuous")
+    if change == "passphrase":
+        bucket.settings_path.write_text('passphrase = "the second passphrase"\n' + bucket.settings_path.read_text())
+    else:
+        for key in list_objects(bucket, "baton-backup/objects/"):
+            make_s3_client(bucket).delete_object(Bucket="baton", Key=key)
+    bucket.run("blob", "fault", "--latency-ms=200")
+
+    bucket.run_backup(cluster, "create", "--continuous")
+
+    destroy_site(cluster)
+    bucket.run("blob", "fault", "--clear")
+    bucket.run_backup(bucket, "verify")
 
 
 def test_backup_continues_without_its_job_object_and_stays_stopped_with_it(cluster, bucket):
