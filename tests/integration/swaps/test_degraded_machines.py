@@ -11,6 +11,7 @@ from faults.degradation import DEGRADATIONS, degrade_node
 from support.disks import preload_slow_disk_library
 from support.load import WriteLoad
 from support.namespaces import needs_namespaces, run_in_namespaces
+from support.page_store import repeat_in_background
 from support.waiting import wait_until
 
 pytestmark = needs_namespaces
@@ -75,14 +76,18 @@ def test_primary_stays_when_every_candidate_is_degraded(cluster):
 
 
 def test_new_primary_stays_while_its_own_traffic_can_explain_the_latency(cluster):
+    def send_datagrams():
+        for _ in range(20):
+            sender.sendto(bytes(50_000), (cluster.hosts[agent_id], DISCARD_PORT))
+        time.sleep(0.05)  # 20 MB/s.
+
     tenant = cluster.wait_for_primary()
     agent_id = tenant["primary"]["agent"]
-    with degrade_node(cluster.network, agent_id, "delay=40"), socket.socket(type=socket.SOCK_DGRAM) as sender:
-        for _ in range(20 * MOVE_LIMIT_SECONDS):
-            for _ in range(20):
-                sender.sendto(bytes(50_000), (cluster.hosts[agent_id], DISCARD_PORT))
-            time.sleep(0.05)  # 20 MB/s.
-        assert cluster.get_tenant()["term"] == tenant["term"]
+    # The traffic begins before the delay and ends after it.
+    with socket.socket(type=socket.SOCK_DGRAM) as sender, repeat_in_background(send_datagrams):
+        with degrade_node(cluster.network, agent_id, "delay=40"):
+            time.sleep(MOVE_LIMIT_SECONDS)  # The duration of the fault.
+            assert cluster.get_tenant()["term"] == tenant["term"]
 
 
 def test_loss_of_the_page_servers_ends_the_drain_of_a_planned_swap(cluster):

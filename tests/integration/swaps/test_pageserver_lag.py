@@ -107,14 +107,17 @@ def write_wal_continuously(cluster):
 
 
 def test_sudden_stall_of_page_servers_leaves_a_bounded_backlog(cluster):
+    # One statement reads both positions, because the window widens once the page servers are silent for 3 s.
+    growth_query = """WITH initial AS MATERIALIZED (SELECT pg_current_wal_insert_lsn() AS lsn, pg_sleep(%s))
+                      SELECT pg_current_wal_insert_lsn() - lsn FROM initial"""
     with cluster.connect() as observer:
+        # This loads the catalog pages that the statement needs.
+        observer.execute(growth_query, [0])
         start_mib = get_position_mib(observer)
         with write_wal_continuously(cluster):
             wait_until(lambda: get_position_mib(observer) > start_mib + 150, "the load's full rate", timeout=300)
             with freeze_pageservers(cluster):
-                start_mib = get_position_mib(observer)
-                time.sleep(2)  # The duration of the fault.
-                assert get_position_mib(observer) - start_mib < MAX_BACKLOG_MIB
+                assert get_value(observer, growth_query, [2]) / 2**20 < MAX_BACKLOG_MIB
 
 
 def test_bulk_writer_continues_without_a_live_page_server(cluster):
