@@ -6,6 +6,7 @@
 #include <stdint.h>
 #include <stdlib.h>
 #include <sys/mman.h>
+#include <sys/syscall.h>
 #include <sys/time.h>
 #include <time.h>
 #include <unistd.h>
@@ -28,10 +29,15 @@ static int64_t get_offset_seconds(void) {
   return offset_seconds != NULL ? atol(offset_seconds) : 0;
 }
 
+static int (*read_clock)(clockid_t, struct timespec*);
+
+// clock_gettime must not call dlsym: that calls free, and AddressSanitizer's free calls clock_gettime.
+__attribute__((constructor)) static void find_next_clock_gettime(void) {
+  read_clock = dlsym(RTLD_NEXT, "clock_gettime");
+}
+
 int clock_gettime(clockid_t clock, struct timespec* result) {
-  static int (*read_clock)(clockid_t, struct timespec*);
-  if (read_clock == NULL) read_clock = dlsym(RTLD_NEXT, "clock_gettime");
-  const int status = read_clock(clock, result);
+  const int status = read_clock != NULL ? read_clock(clock, result) : syscall(SYS_clock_gettime, clock, result);
   if (status == 0 && clock == CLOCK_REALTIME) result->tv_sec += get_offset_seconds();
   return status;
 }
