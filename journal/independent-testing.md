@@ -55,7 +55,7 @@ test the current one. Two are open:
 
 Commit 4f671395 was built with ASan, UBSan and libFuzzer's instrumentation, and nothing was reported. 23 of the 25 unit test programs passed, including the simulation of
 operations. Two exceeded their 600 s at a load average of 200: the page server's then passed in four parts, and `simulate --count=40` passed in place of `simulation_test`.
-Each of the 15 fuzz targets ran for 60 s from an empty corpus. TSan, the tests on clusters and later commits were not run with sanitizers.
+Each of the 15 fuzz targets ran for 60 s from an empty corpus. A [sample of the tests on clusters](sanitized-cluster-tests.md) ran later under ASan and TSan.
 
 ## Fault tests that changed
 
