@@ -334,7 +334,8 @@ def stream_marker_row(bucket, url, text):
             keys = list_objects(bucket, "/batches/")
             return any(text.encode() in client.get_object(Bucket="baton", Key=key)["Body"].read() for key in keys)
 
-    run_sql(url, f"SELECT pg_logical_emit_message(true, 'test', '{text}')")
+    # The header of a WAL page can split only one of the two copies.
+    run_sql(url, f"SELECT pg_logical_emit_message(true, 'test', '{text * 2}')")
     wait_until(is_streamed, f"a batch with {text!r}")
 
 
