@@ -84,3 +84,21 @@ a new table without indexes, with `shared_buffers=256MB`, on the cluster of `sto
 
 The loads take 17 to 27% longer. The likely cause is the [narrower windows](bugs/sudden-pageserver-slowdown-delayed-swap.md), which were not measured alone.
 A load's time ends at its commit, and so omits a backlog that 0123a43d allows to be 18 MiB larger. Longer delays were not measured.
+
+# What the fixes of 0.2.1 cost together
+
+This compares 0123a43d with 0c8f96d6, which lacks only the last few fixes, in three alternating runs on an otherwise idle 32-core virtual machine.
+
+```sh
+./baton bench comparison.compare baton,retention=1min --rounds 1 --cases stable-saturated,client_count=512,seconds=12,warmup=6 \
+  orm,client_count=128,seconds=8,warmup=2
+```
+
+| Measure | 0123a43d | 0c8f96d6 |
+| --- | --- | --- |
+| Saturated, 512 clients, transactions/s | 145,806 (138,939–152,182) | 143,358 (136,913–147,678) |
+| Its write p99, ms | 14.2 (12.8–14.4) | 13.5 (13.4–14.5) |
+| Its read p50, ms | 2.00 (1.96–2.21) | 2.14 (2.07–2.27) |
+| ORM, 128 clients, transactions/s | 8,612 (8,484–9,394) | 8,568 (8,319–8,714) |
+
+All ranges overlap. Bulk loads, cold reads, three zones and failures were not measured again.

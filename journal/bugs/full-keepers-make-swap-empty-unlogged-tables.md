@@ -16,6 +16,8 @@ a neighbor at its own quota made swaps fail. `test_planned_swap_is_refused_in_an
 Keepers of 0.2.0 report no space.
 
 **Later fixes.** [A full bucket](swap-beside-full-bucket-empties-unlogged-table.md) and [concurrent stops](drain-in-outage-empties-unlogged-tables.md) passed the check.
+With these fixes a keeper at first ran its write probes in turn, and an independent tester (a model) saw 7 of 16 concurrent swaps fail beside a bucket with 1 s of latency.
+Concurrent requests now share a probe. `test_concurrent_checks_of_a_slow_bucket_share_their_writes` failed before.
 
 **Open.** The keepers reserve nothing, so concurrent writes or other agents' stops can take the space, and the check misses uploads that stall only during the copy
 (`test_planned_swap_keeps_unlogged_rows_if_uploads_stall_during_their_copy` in `tests/known_issues`). The copy would have to watch the keepers' space and end the stop

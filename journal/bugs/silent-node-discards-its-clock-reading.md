@@ -18,13 +18,20 @@ took the median of the nodes that still answered. The [earlier fix](agent-clock-
 
 ## Fix
 
-A reading is relative to the monotonic clock, so `NodeClock` keeps it during an outage. Only a step of the local clock discards it, because the
-monotonic clock may then have been suspended. The controller too overrides its clock only with a majority of all nodes.
+A reading is relative to the monotonic clock, so `NodeClock` keeps it during an outage. A step of the local clock by more than 100 ms discards it,
+because the monotonic clock may have been suspended, or all clocks corrected.
+
+## Failed attempts
+
+Another independent tester (a model) found two regressions in the first version. Each has a test that failed on it.
+
+- The controller too overrode its clock only with a majority of all nodes. With half of the nodes down, its wrong clock then dated a restore against six correct ones.
+- Only a step of 5 s discarded a reading. After a smaller one, a stopped majority outvoted the running nodes, and a valid restore point was refused.
 
 ## Remainder
 
-If a node with a wrong clock starts, or its clock steps, while so many others are down that the rest are no majority, its clock counts. With three
-machines that is one wrong clock against one right one, so only a witness outside the nodes, such as the object store's clock, could decide. That was not tried.
+If an agent or page server with a wrong clock starts, or its clock steps, while so many nodes are down that the rest are no majority, its clock counts. A controller
+that starts then follows the majority of the nodes that answer. With three machines that is one wrong clock against one right one, so only a witness outside the nodes, such as the object store's clock, could decide. That was not tried.
 
 ## Cost
 

@@ -11,6 +11,9 @@ contradicts the median, a transaction record waits for a new median. The agent p
 
 **Rejected.** `CLOCK_BOOTTIME` covers a suspend, but neither a step by a time service nor every pause of a virtual machine.
 
+**Failed attempt.** At first each record had its own timeout. An independent tester (a model) showed that every commit then took 8 s beside a frozen agent. The first
+timeout now ends all waits. `test_step_of_the_clock_beside_a_frozen_agent_delays_only_one_commit` failed on that version.
+
 **Cost.** After a step of its machine's clock by more than 5 s, a primary's commits and aborts wait for up to 2.5 s, once. The wait ends after 8 s if the agent is stalled, and the earlier median then counts.
 `ComputeSpec` has one more field.
 

@@ -50,7 +50,7 @@ bool ClockOffset::differs_from(const ClockOffset& other) const {
 }
 
 void NodeClock::update(std::optional<ClockOffset> reading, int64_t probe_local_offset_us) {
-  if (reading || has_local_clock_stepped(local_offset_us))
+  if (reading || std::abs(read_local_clock_offset_us() - local_offset_us) > kToleranceUs)
     *this = {.offset = reading, .local_offset_us = probe_local_offset_us};
 }
 

@@ -44,8 +44,6 @@ struct NodeClock {
   /// `reading` is empty after a failed probe. That discards the latest one only after a step of the local
   /// clock, when the monotonic clock may have been suspended.
   void update(std::optional<ClockOffset> reading, int64_t probe_local_offset_us);
-  /// Only a majority of all nodes overrides the local clock, not one of those that have answered.
-  [[nodiscard]] ClockOffset get_bounds() const { return offset.value_or(ClockOffset::make_unbounded()); }
 
   /// Empty if the node has not answered, or if its release reports no time.
   std::optional<ClockOffset> offset;

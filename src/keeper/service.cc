@@ -283,13 +283,22 @@ class KeeperService : public node::Service {
     }
   }
 
+  /// A bucket that is full or read-only still serves reads. Concurrent requests share one write.
+  Status probe_bucket_writes(TimePoint request_time) {
+    if (write_probe_end_time_ < request_time) {
+      write_probe_status_ =
+          node_->object_store->put(fmt::format("{}writes/{}", node::kCheckKeyPrefix, options_.keeper_id),
+                                   std::string(kWriteProbeBytes, 'x'));
+      write_probe_end_time_ = Clock::now();
+    }
+    return write_probe_status_;
+  }
+
   Task<StatusOr<proto::JournalSpace>> measure_journal_space(bool checks_bucket) {
     if (checks_bucket) {
-      // A bucket that is full or read-only still serves reads.
-      CO_RETURN_IF_ERROR(co_await run_blocking(bucket_thread_.get_executor(), [this] {
-        return node_->object_store->put(fmt::format("{}writes/{}", node::kCheckKeyPrefix, options_.keeper_id),
-                                        std::string(kWriteProbeBytes, 'x'));
-      }));
+      const TimePoint request_time = Clock::now();
+      CO_RETURN_IF_ERROR(co_await run_blocking(bucket_thread_.get_executor(),
+                                               [&] { return probe_bucket_writes(request_time); }));
     }
     const Keeper::Statistics statistics = keeper_->get_statistics();
     proto::JournalSpace space;
@@ -313,6 +322,9 @@ class KeeperService : public node::Service {
   std::unique_ptr<Keeper> keeper_;
   std::optional<node::DiskMonitor> disk_monitor_;
   std::unique_ptr<ColdLogs> cold_logs_;
+  /// These two belong to bucket_thread_.
+  TimePoint write_probe_end_time_;
+  Status write_probe_status_;
   asio::thread_pool bucket_thread_{1};
   Status bucket_error_;
   bool is_stopped_ = false;

@@ -57,7 +57,8 @@ class ClockMonitor {
     bool has_probed_all = true;
     for (const auto& [node_id, reading] : readings_) {
       if (reading.clock.offset && has_local_clock_stepped(reading.clock.local_offset_us)) return;
-      offsets.push_back(reading.clock.get_bounds());
+      // Only a majority of all nodes overrides the local clock, not one of those that have answered.
+      offsets.push_back(reading.clock.offset.value_or(ClockOffset::make_unbounded()));
       answer_count += reading.clock.offset ? 1 : 0;
       has_probed_all &= reading.is_probed;
     }

@@ -40,10 +40,12 @@ TimestampTz select_transaction_time(TimestampTz local_time) {
 TimestampTz correct_transaction_time(TimestampTz local_time) {
   if (select_transaction_time(local_time) == local_time) return local_time;
   // Readings from before a step of the local clock do not show whether that clock is wrong.
-  for (const TimePoint deadline = Clock::now() + kClockReadingTimeout;
-       shared_offset->local_us != 0 && has_local_clock_stepped(shared_offset->local_us) &&
-       Clock::now() < deadline;)
-    pg_usleep(10'000);
+  for (const TimePoint deadline = Clock::now() + kClockReadingTimeout;; pg_usleep(10'000)) {
+    int64_t local_us = shared_offset->local_us;
+    if (local_us == 0 || !has_local_clock_stepped(local_us)) break;
+    // The first timeout ends all waits until the agent sends readings again.
+    if (Clock::now() >= deadline) shared_offset->local_us.compare_exchange_strong(local_us, 0);
+  }
   return select_transaction_time(GetCurrentTimestamp());
 }
 

@@ -107,7 +107,7 @@ void NodeMonitor::compare_clocks() {
   std::vector<ClockOffset> offsets;
   bool has_probed_all = true;
   for (const auto& [node_id, observation] : observations_) {
-    offsets.push_back(observation.clock.get_bounds());
+    if (observation.clock.offset) offsets.push_back(*observation.clock.offset);
     has_probed_all &= observation.start_time != TimePoint();
   }
   set_node_clocks(std::move(offsets));

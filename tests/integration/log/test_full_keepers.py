@@ -1,6 +1,7 @@
 """Keepers without free space still restart, start terms and can be replaced."""
 
 import contextlib
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 from support.disks import fill_disk, mount_small_disks
@@ -142,3 +143,16 @@ def test_concurrent_swaps_in_an_outage_copy_only_the_unlogged_tables_that_fit_to
     assert any("have no space while uploads" in result.stderr for result in results)
     for name in names:
         assert cluster.query("SELECT count(*) FROM item", name=name) == [(row_count,)]
+
+
+def test_concurrent_checks_of_a_slow_bucket_share_their_writes(new_cluster):
+    cluster, request_count = new_cluster, 30
+    cluster.start()
+    request = (cluster, "keeper-1", "GetJournalSpaceRequest", "checks_bucket: true", "JournalSpace")
+    cluster.run("blob", "fault", "--latency-ms=1000")
+    start_time = time.monotonic()
+    with ThreadPoolExecutor(request_count) as executor:
+        for reply in [executor.submit(call_node, *request) for _ in range(request_count)]:
+            reply.result()
+    assert time.monotonic() - start_time < request_count * 0.75
+    cluster.run("blob", "fault", "--clear")

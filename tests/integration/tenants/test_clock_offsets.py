@@ -1,11 +1,13 @@
 """A node's wrong clock changes no restore point, and ends no retention."""
 
 import json
+import signal
 import time
 import tomllib
 from concurrent.futures import ThreadPoolExecutor
 from datetime import datetime, timezone
 
+import psutil
 import pytest
 
 from support.api import ApiClient
@@ -21,9 +23,11 @@ from support.imports import start_source
 from support.items import create_item_tenant, insert_item, list_items, run_sql
 from support.namespaces import needs_namespaces
 from support.page_store import get_timeline, list_objects
+from support.processes import resume_processes, send_signal
 from support.waiting import wait_until
 
 AGENT_IDS = ("agent-1", "agent-2")
+SMALL_CLUSTER_NODE_IDS = ("keeper-1", "keeper-2", "keeper-3", "pageserver-1", "agent-1", "proxy-1", "controller-1")
 DAY_SECONDS = 24 * 3600
 MONTH_SECONDS = 30 * DAY_SECONDS
 
@@ -77,8 +81,7 @@ def test_primarys_clock_changes_no_restore_point(cluster, offset_seconds, is_wro
 def test_commit_after_a_step_of_all_clocks_has_the_new_time(new_cluster):
     cluster = new_cluster
     cluster.start("--pageservers=1", "--agents=1")
-    node_ids = ["keeper-1", "keeper-2", "keeper-3", "pageserver-1", "agent-1", "proxy-1", "controller-1"]
-    offsets = [restart_with_adjustable_clock(cluster, node_id, -DAY_SECONDS) for node_id in node_ids]
+    offsets = [restart_with_adjustable_clock(cluster, node_id, -DAY_SECONDS) for node_id in SMALL_CLUSTER_NODE_IDS]
     time.sleep(2 * MAX_PROBE_SECONDS)
     url = create_item_tenant(cluster, "shop")
     insert_item(url, 1)
@@ -90,6 +93,70 @@ def test_commit_after_a_step_of_all_clocks_has_the_new_time(new_cluster):
     time.sleep(2 * MAX_PROBE_SECONDS)
     cluster.run("tenant", "branch", "shop", "trial", "--at", restore_time)
     assert list_items(cluster.get_url("trial")) == [1]
+
+
+@needs_namespaces
+def test_step_of_the_clock_beside_a_frozen_agent_delays_only_one_commit(new_cluster):
+    cluster = new_cluster
+    cluster.start("--pageservers=1", "--agents=1", node_options={"agent.hang_timeout": "60s"})
+    offset = restart_with_adjustable_clock(cluster, "agent-1", 0)
+    time.sleep(2 * MAX_PROBE_SECONDS)
+    url = create_item_tenant(cluster, "shop")
+    agent = [psutil.Process(cluster.get_node("agent-1")["pid"])]
+    with cluster.connect("shop") as connection:
+        send_signal(agent, signal.SIGSTOP)
+        try:
+            offset.value = 20
+            connection.execute("INSERT INTO item VALUES (1)")
+            start_time = time.monotonic()
+            connection.execute("INSERT INTO item VALUES (2)")
+            assert time.monotonic() - start_time < 7, "the second commit has also waited 8 s for the agent"
+        finally:
+            resume_processes(agent)
+    assert list_items(url) == [1, 2]
+
+
+@needs_namespaces
+def test_small_step_of_all_clocks_discards_the_readings_of_stopped_nodes(new_cluster):
+    cluster = new_cluster
+    cluster.start("--pageservers=1", "--agents=10")
+    offsets = [restart_with_adjustable_clock(cluster, node_id, 4) for node_id in SMALL_CLUSTER_NODE_IDS]
+    for number in range(2, 11):
+        restart_with_clock_offset(cluster, f"agent-{number}", 4)
+    time.sleep(MAX_PROBE_SECONDS)
+    for number in range(2, 11):
+        cluster.stop_node(f"agent-{number}")
+    for offset in offsets:
+        offset.value = 0
+    time.sleep(2 * MAX_PROBE_SECONDS)
+
+    cluster.run("tenant", "branch", "shop", "trial", "--at", insert_item(create_item_tenant(cluster, "shop"), 1))
+    assert list_items(cluster.get_url("trial")) == [1]
+
+
+def test_controllers_clock_dates_no_restore_while_half_of_the_nodes_are_down(new_cluster):
+    cluster, stopped_node_ids = new_cluster, [
+        *(f"agent-{number}" for number in range(2, 7)),
+        "keeper-3",
+        "pageserver-2",
+    ]
+    cluster.start("--agents=6")
+    for node_id in stopped_node_ids[:-2]:
+        cluster.stop_node(node_id)
+    url = create_item_tenant(cluster, "shop")
+    first_time = insert_item(url, 1)
+    insert_item(url, -1)
+    for node_id in stopped_node_ids[-2:]:
+        cluster.stop_node(node_id)
+    restart_with_clock_offset(cluster, "controller-1", DAY_SECONDS)
+    time.sleep(2 * MAX_PROBE_SECONDS)
+    cluster.run("tenant", "restore", "shop", "--at", first_time)
+    for node_id in stopped_node_ids:
+        cluster.start_node(node_id)
+    restart_with_clock_offset(cluster, "controller-1", 0)
+
+    cluster.run("tenant", "branch", "shop", "trial", "--at", insert_item(url, 2))
+    assert list_items(cluster.get_url("trial")) == [1, 2]
 
 
 def test_minority_of_the_nodes_dates_no_commit_while_others_are_down(new_cluster):
