@@ -19,5 +19,7 @@ each copy beyond its recorded position gets a divergence marker. `backup stop` m
 which the resumed backup normally finds at once. Without one, the copy is kept and the backup fails for that tenant: after `tenant recover`, or if the timeline ends and
 its WAL expires first. A tenant that is purged first stays in the copy. A chunk grows by 11 bytes, and the run record by about 17 per timeline.
 
+**Regressions.** Two of these costs break promises of the manual, and [are open](site-restart-leaves-backup-unproven.md).
+
 **Test.** `test_snapshot_without_a_controller_does_not_hide_streamed_commits` in `tests/integration/operations/test_replaced_copies.py` fails without the fix.
 `test_continuous_backup_that_no_snapshot_has_interrupted_needs_no_wal_to_compare` shows that a controller's restart, or a stop before the site's, causes no refusal.
