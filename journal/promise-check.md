@@ -186,3 +186,33 @@ The causes of the 11.9 s and the 12.2 s above remain unknown. One candidate is i
 
 The run does not supersede the failed ones above. Its tenants are small and together commit about 480 times a second, a tenth of the fleet's check, which was not repeated.
 It has no logical slot, clock shift or loss of unsynced writes. The later commits change the cutover's checks, the etcd client, the limit of `tenant split` and the repetition of warming.
+
+## The final check of 0.2.1
+
+An independent tester (a model) ran two clusters side by side on e5da7769, once and for 1,020 s each, with a recorder and a checker that are not part of the repository. A CI run and other work shared the 32 cores, at a load average of 22 to 107 (median 77).
+**Both runs failed: they showed four known issues and one new error, but no lost commit and no wrong answer.** Each had two replicas, two proxies, two logical slots and a subscriber, 31 kinds of fault, and a final wipe of one keeper and all agents, page servers and proxies.
+
+| Run | Set-up | Faults | Requests | Commits | Terms |
+| --- | --- | --- | --- | --- | --- |
+| A, seed 4101 | 4 shards, 3 page servers, 3 keepers, 3 agents, 1.7 s between faults | 193 | 827,350 | 123,403 | 139 |
+| B, seed 4102 | 2 page servers, 4 keepers, 4 agents, spares from 16 kB/s of WAL, 10 s between faults | 70 | 850,958 | 148,272 | 42 |
+
+| Violated rule | A | B | Classification |
+| --- | --- | --- | --- |
+| `recovery_exceeds_limit` | 2 | 2 | Known: during an object storage outage, a keeper that returns after a second one has died forms no quorum. All 3 such faults stopped writes (in B also reads) until the outage ended, 15.1 to 15.3 s after the keeper's return |
+| `pipelined_read_not_answered` | 14 | 12 | Known: a pipeline gets `08007` if the reply to a read was lost and a later write committed. These are the requests of 7 pipelines |
+| `large_row_disconnects` | 4 | 0 | Known: a crash in the middle of a row of over 2 MiB disconnects the session. The row had 6 MB, and one of the primaries was frozen instead of killed |
+| `cancel_refused_by_stopping_proxy` | 1 | 2 | Known: a stopping proxy refuses cancel requests |
+| `undocumented_error` | 31 | 9 | **New:** after each of the 3 faults of the first row, `pg_logical_slot_get_changes` failed with `55006` (the slot is active) for up to 0.3 s |
+
+Before each series of `55006`, the slot's only reader had got `08007` for lack of a quorum, and had reconnected. Probably the backend of its earlier request kept the slot until just after the quorum returned.
+The reader's retries then succeeded, and it missed no change. The error [is open](bugs/slot-stays-active-after-its-reader-was-disconnected.md).
+
+The other 53 rules held, and each of the 58 reported a violation that was planted in a copy of each record. Apart from the first row, writes resumed within 4.4 s of a fault or of the end of an outage.
+No rule covers this result: all 5 runs of `tenant swap` under 50% packet loss between the primary and two keepers emptied the unlogged tables, and exited with an error that says so.
+Two primaries were replaced as degraded and one as silent, [as documented](../docs/swaps.md#unplanned-swaps). The other two probably counted as silent during their stop, which the logs do not confirm. The 12 swaps without a fault succeeded.
+
+The checker covers P1 to P5, sequences, session state, notifications, cancel requests, slots and a subscription, but does not search for dependency cycles. Its search for crashes had only the last 11 minutes of A's compute log.
+It does not cover branches, restores, backups, site recovery, imports, upgrades, shard splits, suspension, quotas, the HTTP API, security, monitoring, extensions, capacity or latency.
+The runs had no clock shift, loss of unsynced writes, or full, damaged or older disk, and only one etcd member and one controller. They therefore say nothing about the known issues that lose a commit.
+Their tenants are small and commit 120 to 145 times a second, so they do not supersede the failed runs above.
