@@ -154,7 +154,7 @@ void ClientConnection::limit_stall_time(Duration elapsed) {
   if (!wait_start_time_) wait_start_time_ = Clock::now();
   const Duration outage_time = link_ != nullptr
                                    ? std::max({link_->get_outage_time(), link_->get_unresponsive_time(),
-                                               link_->get_commit_stall_time()})
+                                               link_->get_commit_stall_time(session_)})
                                    : Duration();
   if (!session_.is_opening() && session_.get_phase() == ClientSession::Phase::kAttached && link_ != nullptr &&
       outage_time < kMinOutageTime) {
@@ -171,7 +171,7 @@ void ClientConnection::limit_stall_time(Duration elapsed) {
   if (stall_time_ < identity_.wait_limit + kStallMargin || is_within_wait_limit()) return;
   if (link_ != nullptr && link_->get_outage_time() >= kMinOutageTime) {
     stall_cause_ = link_->describe_outage();
-  } else if (link_ != nullptr && link_->get_commit_stall_time() > Duration::zero()) {
+  } else if (link_ != nullptr && link_->get_commit_stall_time(session_) > Duration::zero()) {
     stall_cause_ = "its keepers answer, but no quorum of them commits its WAL";
   }
   const std::string cause = describe_missing_compute(

@@ -297,10 +297,11 @@ void ComputeLink::handle_tick(Duration elapsed) {
   if (!is_writer_silent(*primary_)) outage_time_ = {};
 }
 
-Duration ComputeLink::get_commit_stall_time() const {
+Duration ComputeLink::get_commit_stall_time(const ClientSession& session) const {
   // The slow flushes of a working quorum must not add up to the wait limit of a long statement.
   constexpr Duration kMinStallTime = 2s;
-  return commit_stall_time_ >= kMinStallTime ? commit_stall_time_ : Duration::zero();
+  return commit_stall_time_ >= kMinStallTime || session.has_uncommitted_reply() ? commit_stall_time_
+                                                                                : Duration::zero();
 }
 
 std::string ComputeLink::describe_outage() const {

@@ -54,9 +54,10 @@ class ComputeLink final : public Poller::Listener {
   [[nodiscard]] Duration get_unresponsive_time() const { return unresponsive_time_; }
   /// For how long the primary has had no quorum, or has been silent.
   [[nodiscard]] Duration get_outage_time() const { return outage_time_; }
-  /// Returns for how long the primary has had WAL that no quorum commits, or 0 if that is not unusually long.
-  /// Keepers can answer pings nevertheless, with a hung disk or while one excludes the other.
-  [[nodiscard]] Duration get_commit_stall_time() const;
+  /// Returns for how long the primary has had WAL that no quorum commits, or 0 if that is not unusually long
+  /// and delays no reply of `session`. Keepers can answer pings nevertheless, with a hung disk or while one
+  /// excludes the other.
+  [[nodiscard]] Duration get_commit_stall_time(const ClientSession& session) const;
   [[nodiscard]] Duration get_unused_time() const { return unused_time_; }
   [[nodiscard]] bool is_unused() const { return connections_.empty() && logins_.empty(); }
 

@@ -170,6 +170,11 @@ class ClientSession {
     return request_number_ + view_.get_repeating_request_count();
   }
   [[nodiscard]] bool has_held_replies() const { return !held_chunks_.empty(); }
+  /// Whether the next reply has arrived, and depends on WAL that is not committed yet.
+  [[nodiscard]] bool has_uncommitted_reply() const {
+    return has_held_replies() && primary_ != nullptr &&
+           !primary_->is_committed(held_chunks_.front().dependency_lsn);
+  }
   [[nodiscard]] bool has_outstanding_request() const {
     return !is_established_ || requests_.get_unanswered_count() > 0;
   }
