@@ -254,7 +254,11 @@ Task<Status> ContinuousBackup::record_progress() {
 Task<Status> ContinuousBackup::collect_garbage() {
   const std::shared_ptr<BackupRun> run = run_;
   if (!run) co_return OkStatus();
-  co_return co_await run->collect_garbage(collection_count_++ % kCollectionsPerObjectCollection == 0);
+  const Status status =
+      co_await run->collect_garbage(collection_count_++ % kCollectionsPerObjectCollection == 0);
+  // The run has lost its index. Only update_index may replace it, and idle tenants give it no reason to.
+  if (absl::IsAborted(status)) commit_time_ = Clock::now();
+  co_return status;
 }
 
 proto::BackupReport ContinuousBackup::make_report() const {

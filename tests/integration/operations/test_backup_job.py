@@ -118,6 +118,25 @@ def test_older_copy_of_etcd_does_not_resume_a_stopped_backup(cluster, bucket, tm
     assert get_continuous_bucket(cluster) is None and not list_objects(cluster, JOB_KEY)
 
 
+def test_idle_backup_writes_a_lost_index_again(new_cluster, bucket):
+    cluster = new_cluster
+    cluster.start(node_options={"controller.backup_interval": "2s"})
+    cluster.run("tenant", "delete", "main", "--purge")
+    cluster.create_tenant("depot", "--suspend-after=1s")
+    cluster.query("CREATE TABLE item AS SELECT 1 AS id", name="depot")
+    wait_until(lambda: cluster.get_tenant("depot")["state"] == "suspended", "the suspension", timeout=60)
+    bucket.run_backup(cluster, "create", "--continuous")
+    time.sleep(5)  # The copies that follow the start would write the index too.
+
+    make_s3_client(bucket).delete_object(Bucket="baton", Key="baton-backup/index")
+
+    def is_verified():
+        result = bucket.run_backup(cluster, "verify", check=False)
+        return result.returncode == 0 and "depot" in {entry["name"] for entry in json.loads(result.stdout)["timelines"]}
+
+    wait_until(is_verified, "the new index", timeout=45, interval=0.5)
+
+
 def test_stopped_backup_does_not_take_the_index_after_a_delayed_read(cluster, bucket):
     def get_index_version():
         return client.head_object(Bucket="baton", Key="baton-backup/index")["ETag"]
