@@ -26,6 +26,7 @@ bool has_local_clock_stepped(int64_t local_offset_us) {
 }
 
 ClockOffset ClockOffset::from_reading(int64_t time_us, TimePoint start_time, TimePoint end_time) {
+  if (time_us == 0) return make_unbounded();
   return {.min_us = time_us - to_monotonic_us(end_time), .max_us = time_us - to_monotonic_us(start_time)};
 }
 

@@ -20,7 +20,8 @@ bool has_local_clock_stepped(int64_t local_offset_us);
 struct ClockOffset {
   /// Of a machine whose time is unknown. It agrees with every local time.
   static ClockOffset make_unbounded() { return {.min_us = INT64_MIN / 4, .max_us = INT64_MAX / 4}; }
-  /// The machine has read `time_us` between `start_time` and `end_time`.
+  /// The machine has read `time_us` between `start_time` and `end_time`. A release that reports no time
+  /// gives 0, and the result is then unbounded.
   static ClockOffset from_reading(int64_t time_us, TimePoint start_time, TimePoint end_time);
 
   /// Returns that machine's present time, or `local_time_us` if the two are about equal.
@@ -45,7 +46,7 @@ struct NodeClock {
   /// clock, when the monotonic clock may have been suspended.
   void update(std::optional<ClockOffset> reading, int64_t probe_local_offset_us);
 
-  /// Empty if the node has not answered, or if its release reports no time.
+  /// Empty if the node has given no reading.
   std::optional<ClockOffset> offset;
   /// read_local_clock_offset_us() at the start of the probe that gave `offset`.
   int64_t local_offset_us = 0;

@@ -97,8 +97,7 @@ Task<> NodeMonitor::probe_node(std::string node_id) {
   observation.start_time = start_time;
   observation.end_time = now;
   std::optional<ClockOffset> clock_offset;
-  if (status.ok() && status->time_us() != 0)
-    clock_offset = ClockOffset::from_reading(status->time_us(), start_time, now);
+  if (status.ok()) clock_offset = ClockOffset::from_reading(status->time_us(), start_time, now);
   observation.clock.update(clock_offset, local_offset_us);
   if (!has_compared_clocks_ || now >= comparison_time_ + kProbeInterval) compare_clocks();
 }
