@@ -32,7 +32,11 @@ catalog::Parameters select_backend_parameters(const proto::TenantRecord& tenant)
 
 bool is_stopped_state(char state) { return state == 'T' || state == 't'; }
 
-Task<bool> has_quorum_with_space(node::Node* node, catalog::TenantPtr tenant) {
+bool is_disk_limited(const proto::LogState& state) {
+  return state.is_journal_full() || state.has_pending_writes();
+}
+
+Task<bool> has_writable_quorum(node::Node* node, catalog::TenantPtr tenant) {
   proto::GetLogStateRequest request;
   request.set_timeline(tenant->timeline());
   std::vector<Task<StatusOr<proto::LogState>>> calls;
@@ -42,7 +46,7 @@ Task<bool> has_quorum_with_space(node::Node* node, catalog::TenantPtr tenant) {
   for (const auto& state : co_await await_all(std::move(calls))) {
     if (state.ok()) view.update_state(*state);
   }
-  co_return view.has_quorum([](const proto::LogState& state) { return !state.is_journal_full(); });
+  co_return view.has_quorum([](const proto::LogState& state) { return !is_disk_limited(state); });
 }
 
 }  // namespace
@@ -158,17 +162,17 @@ Task<> HealthProbe::check_storage(node::Node* node, std::shared_ptr<Compute> com
   const auto states = co_await log_client::read_quorum_states(
       node->client.get(), TimelineId(tenant->timeline()), tenant->keepers(), kStorageCheckTimeout);
   Lsn flush_lsn = stall->keeper_flush_lsn;
-  bool is_journal_full = false;
+  bool has_limited_keeper = false;
   for (const proto::LogState& state : states.value_or(std::vector<proto::LogState>())) {
-    is_journal_full |= state.is_journal_full();
+    has_limited_keeper |= is_disk_limited(state);
     flush_lsn = std::max(flush_lsn, Lsn(state.flush_lsn()));
   }
   const Lsn previous_lsn = std::exchange(stall->keeper_flush_lsn, flush_lsn);
   const bool is_writing = !compute->is_replica() && previous_lsn != Lsn() && flush_lsn > previous_lsn;
   // A successor could not append the start of its term either.
-  const bool is_log_full =
-      is_journal_full && !compute->is_replica() && !co_await has_quorum_with_space(node, tenant);
-  if (is_writing || is_log_full || !states.ok() ||
+  const bool is_log_blocked =
+      has_limited_keeper && !compute->is_replica() && !co_await has_writable_quorum(node, tenant);
+  if (is_writing || is_log_blocked || !states.ok() ||
       !(co_await check_pageservers(node, tenant, kStorageCheckTimeout)).ok()) {
     stall->unexplained_interval_count = 0;
   }

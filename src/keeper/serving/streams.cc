@@ -70,6 +70,7 @@ proto::LogState Streams::make_state(TimelineId timeline, bool has_history) const
     state.set_is_journal_full(journal.is_full() ||
                               (journal.get_available_bytes() == 0 &&
                                !consensus::is_voter(state.configuration(), options_.keeper_id)));
+    state.set_has_pending_writes(log->acceptor.get_end_lsn() > log->flush_lsn || !journal.has_space(0));
   }
   state.set_last_log_term(log->get_position().last_log_term.value);
   // WAL after an uncommitted gap may yet be discarded, and a reported position must not decrease in a term.

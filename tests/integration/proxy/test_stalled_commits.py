@@ -1,12 +1,13 @@
-"""Requests fail at the wait limit if a majority of keepers answers pings, but commits nothing."""
+"""While a majority of keepers answers pings but commits nothing, requests have a wait limit and the primary stays."""
 
 import contextlib
 import time
 
 import psycopg
+import pytest
 
 from support.disks import preload_slow_disk_library, set_write_delay
-from support.libpq_requests import has_result, read_error, send_query
+from support.libpq_requests import has_result, read_error, read_result, send_query
 from support.namespaces import add_partition, needs_namespaces, run_in_namespaces
 from support.rpc import call_node
 from support.waiting import wait_until
@@ -83,3 +84,27 @@ def test_slow_flush_before_a_hung_one_does_not_restart_the_wait_limit(new_cluste
 
         assert read_error(second, timeout=30)[0] == "08007"
         assert time.monotonic() - start_time < 16, "a wait limit that restarts with the second flush expires after 18 s"
+
+
+@pytest.mark.parametrize("stalled_keeper_ids", [["keeper-1", "keeper-2"], ["keeper-2"]], ids=["two", "beside_dead"])
+def test_stalled_disks_of_the_keepers_replace_no_primary(new_cluster, monkeypatch, tmp_path, stalled_keeper_ids):
+    cluster = new_cluster
+    preload_slow_disk_library(monkeypatch, tmp_path)
+    cluster.start(node_options={"proxy.wait_limit": "60s"})
+    cluster.query("CREATE UNLOGGED TABLE cart AS SELECT 1 AS id; CREATE TABLE item (id int)")
+    expected_term = cluster.wait_for_primary()["term"]
+    if len(stalled_keeper_ids) == 1:
+        cluster.kill_node("keeper-3")
+    with cluster.connect() as connection:
+        connection.execute("INSERT INTO item VALUES (1)")
+        with contextlib.ExitStack() as stack:
+            for keeper_id in stalled_keeper_ids:
+                stack.callback(set_write_delay, cluster, keeper_id, 0)
+                set_write_delay(cluster, keeper_id, 600_000)
+            send_query(connection, "INSERT INTO item VALUES (2)")
+            assert not has_result(connection, timeout=8)  # The agent's hang_timeout is 5 s.
+        assert read_result(connection).command_tuples == 1 and read_result(connection) is None
+
+    time.sleep(3)  # An election that the stall has delayed would end in this time.
+    assert cluster.query("TABLE cart") == [(1,)]
+    assert cluster.wait_for_primary()["term"] == expected_term
