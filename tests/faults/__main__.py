@@ -40,6 +40,7 @@ def parse_arguments():
     parser.add_argument("--processes", type=int, default=1, help="client processes per tenant")
     parser.add_argument("--think-ms", type=float, default=20, help="mean pause between the actions of a client")
     parser.add_argument("--node-option", action="append", default=[], metavar="ROLE.KEY=VALUE")
+    parser.add_argument("--sync-latency", action="store_true", help="delay syncs as a disk does, for --output on tmpfs")
     arguments = parser.parse_args()
     if arguments.record and not arguments.output:
         parser.error("--record needs --output")

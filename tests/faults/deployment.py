@@ -34,7 +34,7 @@ class Deployment(Cluster):
         self.hosts = {node_id: network.add_host(node_id) for node_id in node_ids}
         self.processes = {}  # The nodes that should be running.
         self.replica_counts = {}
-        self.storage_environment = {}  # Further variables of keepers and page servers.
+        self.storage_environment = {}  # Further variables of keepers, page servers and the blob service.
         self.second_site = None
 
     def run(self, *arguments, **options):
@@ -82,7 +82,7 @@ class Deployment(Cluster):
         command = [BATON, "serve", get_role(node_id), "--config", f"nodes/{node_id}.toml"]
         with open(self.directory / "logs" / f"{node_id}.log", "a") as log:
             options = {"cwd": self.directory, "stdout": log, "stderr": log, "start_new_session": True}
-            if get_role(node_id) in ("keeper", "pageserver"):
+            if get_role(node_id) in ("keeper", "pageserver", "blob"):
                 options["env"] = {**os.environ, **self.storage_environment}
             self.processes[node_id] = subprocess.Popen([*self.network.get_command_prefix(node_id), *command], **options)
 

@@ -24,11 +24,13 @@ def run_rounds(runner, rounds):
     time.sleep(PAUSE_SECONDS)
 
 
-def start_deployment(deployment, rounds, node_options):
+def start_deployment(deployment, rounds, node_options, has_sync_latency):
     """Starts the cluster with what the faults of rounds need. Without rounds, any fault may be chosen."""
     fault_names = {name for names in rounds for name in names} or FAULT_TYPES.keys()
-    if fault_names & {"slow_keeper_disk", "slow_pageserver_disk"}:
+    if has_sync_latency or fault_names & {"slow_keeper_disk", "slow_pageserver_disk"}:
         deployment.storage_environment = build_slow_disk_library(deployment.directory.parent)
+    if has_sync_latency:
+        deployment.storage_environment["SLOW_DISK_SYNC_LATENCY"] = "1"
     targets = deployment.start({**(SPLIT_OPTIONS if "grow_tenant" in fault_names else {}), **node_options})
     if "recover_at_second_site" in fault_names:
         deployment.start_backup()
@@ -47,7 +49,8 @@ def run_local_cluster(arguments, load):
     network = LoopbackNetwork() if missing_privilege else NamespaceNetwork()
     deployment = Deployment(directory / "cluster", network, get_node_counts(rounds))
     try:
-        targets = start_deployment(deployment, rounds, dict(option.split("=", 1) for option in arguments.node_option))
+        node_options = dict(option.split("=", 1) for option in arguments.node_option)
+        targets = start_deployment(deployment, rounds, node_options, arguments.sync_latency)
         tenants = [target.get_tenant() for target in targets if not target.is_intermittent]
         runner = FaultRunner(deployment, directory, random.Random(arguments.seed), tenants)
         with record_clients(targets, *load):

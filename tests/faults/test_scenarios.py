@@ -17,7 +17,7 @@ from support.cluster import REPOSITORY, run_program
 def run_checker(*arguments, check=True):
     """Returns the completed process and the output directory, which the caller deletes if the test passes."""
     output_directory = Path(tempfile.mkdtemp(prefix="baton-faults-"))
-    command = [sys.executable, "-m", "faults", *arguments, "--seed", 1, "--output", output_directory]
+    command = [sys.executable, "-m", "faults", *arguments, "--sync-latency", "--seed", 1, "--output", output_directory]
     return run_program(*command, check=check, env={**os.environ, "PYTHONPATH": REPOSITORY / "tests"}), output_directory
 
 

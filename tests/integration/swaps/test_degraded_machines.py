@@ -2,7 +2,6 @@
 
 import contextlib
 import socket
-import tempfile
 import time
 
 import pytest
@@ -57,8 +56,6 @@ def test_primary_leaves_a_slow_network(cluster, degradation):
 
 def test_primary_leaves_a_slow_disk(request, monkeypatch, tmp_path):
     preload_slow_disk_library(monkeypatch, tmp_path)
-    # Other tests keep the real disk busy, and a busy disk does not count as degraded.
-    monkeypatch.setattr(tempfile, "tempdir", "/dev/shm")
     cluster = request.getfixturevalue("cluster")
     tenant = cluster.wait_for_primary()
     (cluster.get_data_directory(tenant["primary"]["agent"]) / "slow-disk").write_text("66")

@@ -1,7 +1,6 @@
 """A busy tenant's successor starts with the primary's hot pages, and these equal the page servers' versions."""
 
 import re
-import tempfile
 import time
 from pathlib import Path
 
@@ -90,10 +89,8 @@ def test_warm_pages_follow_the_wal(cluster, replace_primary):
         connection.execute("INSERT INTO truncated SELECT generate_series(101, 3000)")
 
 
-def test_standby_replaces_a_frozen_machine_but_not_a_frozen_agent(request, monkeypatch):
-    # On a disk that other tests keep busy, one flush of 150 ms stops the log's growth as a lost machine does.
-    monkeypatch.setattr(tempfile, "tempdir", "/dev/shm")
-    cluster = request.getfixturevalue("cluster")
+def test_standby_replaces_a_frozen_machine_but_not_a_frozen_agent(cluster):
+    """Needs fast flushes: one of 150 ms stops the log's growth as a lost machine does."""
     wait_until(lambda: len(list_spares(cluster)) == 2, "the spares")
     tenant = cluster.wait_for_primary()
     agent = psutil.Process(cluster.get_node(tenant["primary"]["agent"])["pid"])
