@@ -84,6 +84,13 @@ Status finish_killed_cutover(const ImportStream& stream, const CutoverOptions& o
         "tenant {} follows no source: it is not from \"tenant import --follow\", or is cut over",
         options.name);
   }
+  ASSIGN_OR_RETURN(const bool is_reversed, ReverseStream(stream).is_prepared());
+  if (options.keeps_source_current && !is_reversed) {
+    return make_error(StatusCode::kFailedPrecondition,
+                      "tenant {} is already cut over, and its source does not follow it: --reverse cannot be "
+                      "added afterwards, so repeat the command without it",
+                      options.name);
+  }
   fmt::print(stderr, "tenant {} has all data as of its earlier cutover: point the clients at it\n",
              options.name);
   return options.is_check_only ? OkStatus() : clean_up_source(stream, block, timeout);

@@ -13,7 +13,8 @@ static_assert(kOwnerRole == "app" && kAdminRole == "postgres" && kAgentRole == "
 /// members. The source's role `app` becomes the tenant's only if it is one of them, or reaches data through
 /// PUBLIC or a predefined role. The argument is a role's name in the tenant.
 constexpr std::string_view kDefinitions = R"(
-  WITH RECURSIVE source AS (SELECT oid, datdba, datacl FROM pg_database WHERE datname = current_database()),
+  WITH RECURSIVE source AS (
+    SELECT oid, datdba, datacl, datconnlimit FROM pg_database WHERE datname = current_database()),
   mapped_role AS (
     SELECT oid, {} AS rolname, rolsuper, rolinherit, rolcreaterole, rolcreatedb, rolcanlogin, rolreplication,
       rolbypassrls, rolconnlimit, rolvaliduntil
@@ -145,9 +146,13 @@ constexpr std::string_view kDatabaseStatements = R"(
   -- ALTER ROLE ... SET would need different quoting for each parameter that is a list.
   SELECT 3, format('INSERT INTO pg_db_role_setting SELECT %s, %L::regrole, %L FROM pg_database WHERE datname = %L',
                    CASE setdatabase WHEN 0 THEN '0' ELSE 'oid' END, coalesce(quote_ident(rolname), '-'),
-                   setconfig, $1::text)
-    FROM source, pg_db_role_setting LEFT JOIN copied_role ON setrole = copied_role.oid
-    WHERE setdatabase IN (0, source.oid) AND (setrole = 0 OR rolname IS NOT NULL))";
+                   settings, $1::text)
+    FROM source, pg_db_role_setting LEFT JOIN copied_role ON setrole = copied_role.oid,
+      -- These settings are the write block of an earlier cutover.
+      LATERAL (SELECT ARRAY(SELECT setting FROM unnest(setconfig) AS setting WHERE setting !~ '^baton_import[.]'
+        AND (setrole, setdatabase, datconnlimit, setting) <> (0, source.oid, 0, 'default_transaction_read_only=on')))
+        AS copied(settings)
+    WHERE setdatabase IN (0, source.oid) AND (setrole = 0 OR rolname IS NOT NULL) AND settings <> '{}')";
 
 /// A dump omits the privileges in information_schema, whose views depend on the version.
 constexpr std::string_view kInformationSchemaStatements = R"(

@@ -261,3 +261,32 @@ def test_import_of_a_reopened_source_omits_its_write_guards(shared_cluster, is_s
         assert "has all data" in depot.run("cutover")
         with pytest.raises(psycopg.errors.ReadOnlySqlTransaction):
             execute_on(depot.superuser_url, f"BEGIN READ WRITE; {INSERT_PARCEL}; COMMIT")
+
+
+def test_repeated_cutover_refuses_a_reverse_stream_that_the_first_has_omitted(shared_cluster):
+    with start_source(shared_cluster) as depot:
+        prepare_direction(depot, is_back=False)
+        depot.run("cutover")
+
+        for options in ([], ["--check"]):
+            assert "already cut over" in depot.get_refusal("cutover", "--reverse", *options)
+        assert "has all data" in depot.run("cutover")
+
+
+@pytest.mark.parametrize("is_closed", [True, False])
+def test_import_keeps_a_read_only_default_unless_a_cutover_has_set_it(shared_cluster, is_closed):
+    with start_source(shared_cluster) as depot:
+        execute_on(depot.url, "ALTER DATABASE depot SET work_mem = '9MB'")
+        if is_closed:
+            prepare_direction(depot, is_back=False)
+            depot.run("cutover")
+            shared_cluster.run("tenant", "delete", "depot", "--purge")
+        else:
+            execute_on(depot.url, "ALTER DATABASE depot SET default_transaction_read_only = on")
+
+        depot.run("import", "--follow")
+        depot.run("cutover")
+
+        expected_settings = ["work_mem=9MB"] + ([] if is_closed else ["default_transaction_read_only=on"])
+        query = "SELECT setconfig FROM pg_db_role_setting WHERE setrole = 0"
+        assert execute_on(depot.get_tenant_url(), query) == [(expected_settings,)]
