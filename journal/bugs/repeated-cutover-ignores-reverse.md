@@ -1,0 +1,13 @@
+# A repeated cutover ignored `--reverse`
+
+**Found by** an independent tester (a model) of the operator's tools.
+
+**Symptom.** After a plain cutover, `tenant cutover --reverse` succeeded. The source got none of the tenant's commits, and `--back` was refused.
+
+**Cause.** The code that finishes a killed cutover never read the option.
+
+**Fix.** It refuses `--reverse` before any change, unless the earlier cutover prepared that stream. The tenant may have commits by then, which a new slot would miss.
+
+**Cost.** None.
+
+**Test.** `test_repeated_cutover_refuses_a_reverse_stream_that_the_first_has_omitted` in `tests/integration/tenants/test_cutover_write_block.py`, which failed without the fix.
