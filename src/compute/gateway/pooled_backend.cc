@@ -62,6 +62,10 @@ std::atomic<uint64_t> raised_cancel_bytes = 0;
 /// Whether an earlier message of the current request has consumed a cancel.
 bool has_consumed_cancel = false;
 bool is_consumed_cancel_retained = false;
+/// Whether the current message is one whose reply does not keep the proxy from repeating its transaction.
+bool is_analyzing_statement = false;
+/// The last transaction in which such a message has had an outside effect.
+LocalTransactionId analysis_effect_transaction_id = InvalidLocalTransactionId;
 
 IndexQueue& get_run_queue() { return shared_state.pools[own_backend->pool_index].run_queue; }
 
@@ -96,6 +100,7 @@ bool has_request_consumed_cancel() {
 
 void prepare_effect() {
   require_matched_reply();
+  if (is_analyzing_statement) analysis_effect_transaction_id = MyProc->vxid.lxid;
   // Each commit of a procedure would otherwise add the change again.
   if (has_request_consumed_cancel() && !std::exchange(is_consumed_cancel_retained, true))
     retain_state_change(kConsumedCancelKey, std::nullopt);
@@ -123,9 +128,16 @@ void start_request(uint64_t request_number) {
                  announce_outside_effect, prepare_effect});
 }
 
+void report_pin() {
+  const Pin pin = session::get_pin();
+  const bool has_analysis_effect =
+      IsTransactionState() && MyProc->vxid.lxid == analysis_effect_transaction_id;
+  set_reported_pin(has_analysis_effect ? Pin::kImmovable : pin);
+}
+
 void report_state() {
   session::collect_state_changes(queue_state_update);
-  set_reported_pin(session::get_pin());
+  report_pin();
 }
 
 void finish_request() {
@@ -352,13 +364,14 @@ void start_statement(int tag) {
 }
 
 void start_command(int type) {
+  is_analyzing_statement = type == PqMsg_Parse || type == PqMsg_Describe;
   switch (type) {
     case PqMsg_Flush:
       session::collect_state_changes([](std::string_view key, std::optional<std::string_view> value) {
         retain_state_change(key, value);
         queue_state_update(key, value);
       });
-      return set_reported_pin(session::get_pin());
+      return report_pin();
     case PqMsg_CopyData:
     case PqMsg_CopyDone:
     case PqMsg_CopyFail:

@@ -6,9 +6,10 @@ import time
 
 import pytest
 from psycopg.conninfo import conninfo_to_dict
+from psycopg.pq import ExecStatus
 
 from support.computes import crash_primary, pin_backend, wait_for_event
-from support.libpq_requests import read_error, read_result, send_query
+from support.libpq_requests import read_error, read_idle_error, read_result, send_query
 from support.namespaces import needs_namespaces, run_in_namespaces
 from support.processes import find_processes, kill_tree, send_signal
 from support.storage import get_value
@@ -126,6 +127,32 @@ def test_outside_effect_of_a_lost_replica_has_unknown_outcome(shared_cluster, ob
     assert read_error(writing)[0] == "08007"
     # Its outstanding request had no such effect. The new replica may take longer than the proxy waits.
     assert read_error(reading)[0] in ("40001", "57P03")
+
+
+@pytest.mark.parametrize("is_replica", [False, True])
+def test_outside_effect_of_an_answered_parse_message_is_not_repeated(shared_cluster, observer, is_replica):
+    cluster, name = shared_cluster, "parsing-replica" if is_replica else "parsing-primary"
+    cluster.create_tenant(name, "--replicas", int(is_replica))
+    write = f"dblink_exec('{cluster.get_url()}', 'INSERT INTO item VALUES (1)')"
+    schema = f"CREATE EXTENSION dblink; CREATE DOMAIN code AS text CHECK ({write} IS NOT NULL)"
+    cluster.query(schema, name=name, admin=True)
+    ongoing, finished = (cluster.connect(name, admin=True, replica=is_replica) for _ in range(2))
+    for connection in (ongoing, finished):
+        wait_until(lambda: get_value(connection, "SELECT to_regtype('code')::text"), "the domain")
+        connection.execute("BEGIN")
+        # The analysis of an array's literal checks the domain of its elements.
+        assert connection.pgconn.prepare(b"codes", b"SELECT '{a}'::code[]").status == ExecStatus.COMMAND_OK
+    finished.execute("DEALLOCATE codes; COMMIT")
+    assert get_value(observer, "SELECT count(*) FROM item") == 2
+
+    if is_replica:
+        kill_tree(cluster.get_tenant(name)["replicas"][0]["pid"])
+    else:
+        crash_primary(cluster, name)
+
+    assert read_idle_error(ongoing)[0] == "57P01"
+    assert is_replica or get_value(finished, "SELECT 1") == 1
+    assert get_value(observer, "SELECT count(*) FROM item") == 2
 
 
 def test_logged_reply_reports_changed_parameters(shared_cluster):
