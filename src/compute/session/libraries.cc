@@ -9,6 +9,10 @@
 #include "compute/session/libraries.h"
 #include "compute/session/settings.h"
 
+extern "C" {
+#include "access/parallel.h"
+}
+
 namespace baton::compute::session {
 namespace {
 
@@ -132,9 +136,13 @@ void use_function(void* address) {
 }
 
 bool is_prefix_reserved(const char* prefix) {
-  const auto found = libraries.find(prefix);
+  // A worker has every library of its leader's backend, and the leader has accepted the settings.
+  if (InitializingParallelWorker) return false;
+  std::string name = prefix;
+  if (name == "hnsw" || name == "ivfflat") name = "vector";
+  const auto found = libraries.find(name);
   return attached_session == nullptr || found == libraries.end() || !found->second.has_settings ||
-         is_listed_by_session(prefix);
+         is_listed_by_session(name);
 }
 
 }  // namespace
@@ -144,12 +152,12 @@ void init_libraries() {
       "baton.stateless_libraries", "Further libraries that keep no session state besides their settings.",
       "A session that uses any other unknown library keeps its backend.", &additional_stateless_libraries, "",
       PGC_POSTMASTER, GUC_LIST_INPUT, nullptr, nullptr, nullptr);
+  session_hooks.is_prefix_reserved = is_prefix_reserved;
 }
 
 void install_library_hooks() {
   session_hooks.use_library = use_library;
   session_hooks.use_function = use_function;
-  session_hooks.is_prefix_reserved = is_prefix_reserved;
 }
 
 void attach_libraries() {

@@ -4,6 +4,7 @@ import itertools
 
 import pytest
 
+from support.extensions import build_extensions
 from support.protocol_client import ProtocolClient
 
 THRESHOLD = "pg_trgm.similarity_threshold"
@@ -52,6 +53,26 @@ def test_placeholder_leaves_the_default_of_a_library(open_tenant, tenant_value, 
     assert query_every_backend(readers, query) == [expected_value] * len(readers)
     assert query_every_backend(tuners, f"SHOW {THRESHOLD}") == ["0.5"] * len(tuners)
     assert query_every_backend(readers, query) == [expected_value] * len(readers)
+
+
+@pytest.mark.parametrize(
+    "name, statement",
+    [
+        ("pg_trgm.custom", LOAD_LIBRARY),
+        ("hnsw.custom", "LOAD 'vector'"),
+        ("ivfflat.custom", "LOAD 'vector'"),
+    ],
+)
+def test_library_of_another_session_keeps_a_parameter_with_its_prefix(open_tenant, name, statement):
+    build_extensions()
+    connect = open_tenant({})
+    owners, loaders = [connect() for _ in range(3)], [connect() for _ in range(6)]
+    for owner in owners:
+        owner.query(f"SET {name} = 7")
+    query_every_backend(loaders, f"{statement}; SELECT 1")
+
+    query = f"SET LOCAL debug_parallel_query = on; SELECT current_setting('{name}', true)"
+    assert query_every_backend(owners, query) == ["7"] * len(owners)
 
 
 def test_escaped_application_name_is_restored_whole_and_silently(open_tenant):
