@@ -8,7 +8,7 @@ P4 needs a working keeper majority, so the checker's premise was false. A stall 
 
 The cause of that stall is unknown. A later run, which passed, had single syncs of up to 2.5 s.
 
-The failed run also showed a bug, [a request that waited 19.7 s](bugs/slow-flushes-restart-wait-limit.md), which has a test of its own.
+The failed run also showed a bug, [a request that waited 19.7 s](bugs/slow-flushes-restart-wait-limit.md), which is fixed in part and has tests of its own.
 
 ## The decision
 
@@ -30,6 +30,9 @@ The latencies are those of 13,580 overwrites of 4 KiB with `O_DIRECT` and `O_DSY
 
 ## What the tests no longer cover
 
-- etcd and the integration tests' nodes have no sync latency, and no two nodes stall together by chance.
-- `tmpfs` accepts unaligned `O_DIRECT` writes and refuses `RWF_NOWAIT`, so a page server reads each layer through `io_uring`. The unit tests,
-  `test_random_workload_on_shards_with_minimal_caches` and `./baton check-faults` still use a disk.
+An independent reviewer (a model) confirmed the stall from the logs, with syncs of up to 7.4 s, and counted the delays of a keeper's 5,189 journal writes. It judged the tests less strict in these ways:
+
+- The delays are independent, so a quorum masks most of them. They end at 390 ms, and the seed does not fix them.
+- etcd, the agents and the integration tests' nodes have no sync latency.
+- `tmpfs` accepts unaligned `O_DIRECT` writes, refuses `RWF_NOWAIT`, counts no written bytes and reuses no inode number. Three tests depend on these, and use the fixture `new_disk_cluster`.
+  The unit tests and `./baton check-faults` also use a disk, but no scenario in CI does.

@@ -30,8 +30,8 @@ LONG_TEST_PATTERNS = [
 ]
 
 
-def manage_cluster():
-    parent_directory = tempfile.TemporaryDirectory(prefix="baton-test-")
+def manage_cluster(temporary_directory=None):
+    parent_directory = tempfile.TemporaryDirectory(prefix="baton-test-", dir=temporary_directory)
     cluster = Cluster(Path(parent_directory.name) / "cluster")
     with keep_logs(cluster):
         yield cluster
@@ -47,6 +47,12 @@ def manage_cluster():
 def new_cluster():
     """A cluster that the test starts itself."""
     yield from manage_cluster()
+
+
+@pytest.fixture
+def new_disk_cluster():
+    """The same on a disk, for a test that depends on more than tmpfs provides; see journal/test-storage.md."""
+    yield from manage_cluster("/var/tmp")
 
 
 @pytest.fixture

@@ -69,7 +69,9 @@ def check_rejection_and_resumption(cluster):
     assert [keeper["state"] for keeper in cluster.list_nodes("keeper")] == ["up"] * 3
 
 
-def test_restored_keeper_and_lagging_keeper_form_no_quorum(cluster, tmp_path):
+def test_restored_keeper_and_lagging_keeper_form_no_quorum(new_disk_cluster, tmp_path):
+    cluster = new_disk_cluster  # A disk reuses the inode number of the deleted directory.
+    cluster.start()
     data_directory = get_data_directory(cluster, "keeper-1")
     cluster.query("CREATE TABLE notes (id int)")
     cluster.stop_node("keeper-1")
@@ -173,7 +175,9 @@ def test_full_file_system_crashes_nothing_and_loses_nothing(cluster_with_small_d
     cluster.wait_until_up("keeper-1")
 
 
-def test_keeper_with_3000_logs_restarts_within_3_seconds_and_stays_idle(cluster):
+def test_keeper_with_3000_logs_restarts_within_3_seconds_and_stays_idle(new_disk_cluster):
+    cluster = new_disk_cluster
+    cluster.start()
     keeper = cluster.get_node("keeper-1")
     run_program(
         BUILD_DIRECTORY / "bin/keeper_bench",

@@ -10,6 +10,7 @@ from support.disks import preload_slow_disk_library, set_write_delay
 from support.libpq_requests import has_result, read_error, read_result, send_query
 from support.namespaces import add_partition, needs_namespaces, run_in_namespaces
 from support.rpc import call_node
+from support.slow_flushes import MAX_ERROR_SECONDS, measure_error_behind_slow_flush
 from support.waiting import wait_until
 
 # Only the proxy can then end the requests.
@@ -61,29 +62,8 @@ def test_writes_fail_behind_a_hung_disk_of_one_live_keeper(new_cluster, monkeypa
 
 
 def test_slow_flush_before_a_hung_one_does_not_restart_the_wait_limit(new_cluster, monkeypatch, tmp_path):
-    cluster = new_cluster
     preload_slow_disk_library(monkeypatch, tmp_path)
-    cluster.start(node_options=NODE_OPTIONS)
-    with contextlib.ExitStack() as stack:
-        first, second = (
-            stack.enter_context(contextlib.closing(psycopg.connect(cluster.get_url(), autocommit=True)))
-            for _ in range(2)
-        )
-        first.execute("CREATE TABLE item (id int)")
-        for session in (first, second):
-            session.execute("INSERT INTO item VALUES (0)")
-        cluster.kill_node("keeper-3")
-        stack.callback(set_write_delay, cluster, "keeper-2", 0)
-        set_write_delay(cluster, "keeper-2", 8000)
-        send_query(first, "INSERT INTO item VALUES (1)")
-        # This write runs for 2.5 s, waits 5.5 s for the flush of the first, and then for its own.
-        send_query(second, "INSERT INTO item SELECT 2 FROM pg_sleep(2.5)")
-        start_time = time.monotonic()
-        has_result(first, timeout=10)
-        set_write_delay(cluster, "keeper-2", 600_000)
-
-        assert read_error(second, timeout=30)[0] == "08007"
-        assert time.monotonic() - start_time < 16, "a wait limit that restarts with the second flush expires after 18 s"
+    assert measure_error_behind_slow_flush(new_cluster, "INSERT INTO item VALUES (2)") < MAX_ERROR_SECONDS
 
 
 @pytest.mark.parametrize("stalled_keeper_ids", [["keeper-1", "keeper-2"], ["keeper-2"]], ids=["two", "beside_dead"])

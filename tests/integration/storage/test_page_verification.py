@@ -3,7 +3,6 @@
 import contextlib
 import itertools
 import os
-import tempfile
 import time
 from concurrent.futures import ThreadPoolExecutor
 
@@ -64,12 +63,9 @@ def test_random_workload_on_every_index_type(shared_cluster, file_cache_size):
     check_random_workload(shared_cluster, file_cache_size)
 
 
-def test_random_workload_on_shards_with_minimal_caches(request, monkeypatch):
-    # On tmpfs, O_DIRECT needs no alignment, and every read with RWF_NOWAIT fails.
-    monkeypatch.setattr(tempfile, "tempdir", "/var/tmp")
-    cluster = request.getfixturevalue("new_cluster")
-    cluster.start(node_options=MINIMAL_PAGESERVER_OPTIONS)
-    check_random_workload(cluster, "0", "--shards=2")
+def test_random_workload_on_shards_with_minimal_caches(new_disk_cluster):
+    new_disk_cluster.start(node_options=MINIMAL_PAGESERVER_OPTIONS)
+    check_random_workload(new_disk_cluster, "0", "--shards=2")
 
 
 def test_verification_reports_change_without_wal(shared_cluster):
