@@ -84,7 +84,16 @@ Status finish_killed_cutover(const ImportStream& stream, const CutoverOptions& o
         "tenant {} follows no source: it is not from \"tenant import --follow\", or is cut over",
         options.name);
   }
-  ASSIGN_OR_RETURN(const bool is_reversed, ReverseStream(stream).is_prepared());
+  const ReverseStream reverse(stream);
+  ASSIGN_OR_RETURN(const WriteBlock tenant_block, WriteBlock::create(reverse.get_stream().source_database));
+  ASSIGN_OR_RETURN(const bool has_gone_back, tenant_block.is_committed(reverse.get_stream().slot_name));
+  if (has_gone_back) {
+    return make_error(
+        StatusCode::kFailedPrecondition,
+        "tenant {} has gone back to its source and is closed: open the source, or import it again",
+        options.name);
+  }
+  ASSIGN_OR_RETURN(const bool is_reversed, reverse.is_prepared());
   if (options.keeps_source_current && !is_reversed) {
     return make_error(StatusCode::kFailedPrecondition,
                       "tenant {} is already cut over, and its source does not follow it: --reverse cannot be "

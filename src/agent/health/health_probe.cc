@@ -1,7 +1,7 @@
 #include "agent/health/health_probe.h"
 
+#include "agent/term/keeper_space.h"
 #include "agent/term/pageserver_client.h"
-#include "consensus/quorum.h"
 #include "log_client/log_reader.h"
 
 namespace baton::agent {
@@ -32,21 +32,18 @@ catalog::Parameters select_backend_parameters(const proto::TenantRecord& tenant)
 
 bool is_stopped_state(char state) { return state == 'T' || state == 't'; }
 
-bool is_disk_limited(const proto::LogState& state) {
-  return state.is_journal_full() || state.has_pending_writes();
-}
-
-Task<bool> has_writable_quorum(node::Node* node, catalog::TenantPtr tenant) {
-  proto::GetLogStateRequest request;
-  request.set_timeline(tenant->timeline());
-  std::vector<Task<StatusOr<proto::LogState>>> calls;
-  for (const proto::NodeAddress& keeper : consensus::list_keepers(tenant->keepers()))
-    calls.push_back(node->client->call<proto::LogState>(keeper.address(), request, kStorageCheckTimeout));
-  consensus::QuorumView view(tenant->keepers());
-  for (const auto& state : co_await await_all(std::move(calls))) {
-    if (state.ok()) view.update_state(*state);
-  }
-  co_return view.has_quorum([](const proto::LogState& state) { return !is_disk_limited(state); });
+/// Returns whether the keepers' disks would keep any successor from appending the start of its term.
+bool is_log_blocked(const consensus::QuorumView& view) {
+  const auto may_be_writable = [&](const std::string& keeper_id) {
+    if (const proto::LogState* state = view.find_state(keeper_id)) return !state->has_pending_writes();
+    // Another agent may reach this keeper, which helps only if the writable ones have not excluded it.
+    return std::ranges::none_of(view.get_states(), [&](const auto& entry) {
+      return !entry.second.has_pending_writes() &&
+             std::ranges::count(entry.second.excluded_keeper_ids(), keeper_id) > 0;
+    });
+  };
+  return !view.has_quorum([](const proto::LogState& state) { return !state.is_journal_full(); }) ||
+         !view.has_permitted_quorum(may_be_writable);
 }
 
 }  // namespace
@@ -164,15 +161,16 @@ Task<> HealthProbe::check_storage(node::Node* node, std::shared_ptr<Compute> com
   Lsn flush_lsn = stall->keeper_flush_lsn;
   bool has_limited_keeper = false;
   for (const proto::LogState& state : states.value_or(std::vector<proto::LogState>())) {
-    has_limited_keeper |= is_disk_limited(state);
+    has_limited_keeper |= state.is_journal_full() || state.has_pending_writes();
     flush_lsn = std::max(flush_lsn, Lsn(state.flush_lsn()));
   }
   const Lsn previous_lsn = std::exchange(stall->keeper_flush_lsn, flush_lsn);
   const bool is_writing = !compute->is_replica() && previous_lsn != Lsn() && flush_lsn > previous_lsn;
-  // A successor could not append the start of its term either.
-  const bool is_log_blocked =
-      has_limited_keeper && !compute->is_replica() && !co_await has_writable_quorum(node, tenant);
-  if (is_writing || is_log_blocked || !states.ok() ||
+  bool is_blocked = false;
+  if (has_limited_keeper && !compute->is_replica())
+    is_blocked =
+        is_log_blocked(co_await read_keeper_view(node, TimelineId(tenant->timeline()), tenant->keepers()));
+  if (is_writing || is_blocked || !states.ok() ||
       !(co_await check_pageservers(node, tenant, kStorageCheckTimeout)).ok()) {
     stall->unexplained_interval_count = 0;
   }

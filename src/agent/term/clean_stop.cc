@@ -35,6 +35,15 @@ Task<StatusOr<proto::ControlStatus>> measure_stoppable_compute(SqlConnection* co
   }
 }
 
+/// Returns whether a quorum has flushed WAL since `previous_view`, or does not wait for its disks.
+bool has_working_disks(const consensus::QuorumView& previous_view, const consensus::QuorumView& view) {
+  return view.has_quorum([&](const proto::LogState& state) {
+    const proto::LogState* previous_state = previous_view.find_state(state.keeper_id());
+    return !state.has_pending_writes() || state.is_journal_full() || previous_state == nullptr ||
+           previous_state->flush_lsn() != state.flush_lsn();
+  });
+}
+
 }  // namespace
 
 CleanStop::CleanStop(Context& context, std::shared_ptr<Compute> compute)
@@ -94,17 +103,27 @@ Task<> CleanStop::run_attempt(std::shared_ptr<CleanStop> self) {
 
 Task<> CleanStop::watch_keepers(std::shared_ptr<CleanStop> self, std::shared_ptr<Attempt> attempt) {
   const TimelineId timeline(self->compute_->get_info().timeline());
+  std::optional<consensus::QuorumView> previous_view;
   for (const TimePoint deadline = Clock::now() + self->context_.stop_keeper_timeout;
        Clock::now() < deadline;) {
     co_await sleep_for(kReplyDelay);
     const consensus::QuorumView* view = self->context_.watcher.find_view(timeline);
     if (attempt->result || view == nullptr) co_return;
-    const auto states = co_await log_client::read_quorum_states(
-        self->context_.node.client.get(), timeline, view->get_configuration(), kKeeperCheckInterval);
-    if (states.ok()) continue;
+    const proto::Configuration configuration = view->get_configuration();
+    const auto states = co_await log_client::read_quorum_states(self->context_.node.client.get(), timeline,
+                                                                configuration, kKeeperCheckInterval);
+    Status status = states.status();
+    if (states.ok() && std::ranges::any_of(*states, &proto::LogState::has_pending_writes)) {
+      consensus::QuorumView current_view =
+          co_await read_keeper_view(&self->context_.node, timeline, configuration);
+      if (previous_view && !has_working_disks(*previous_view, current_view))
+        status = absl::UnavailableError("their disks complete no write");
+      previous_view = std::move(current_view);
+    }
+    if (status.ok()) continue;
     if (std::exchange(attempt->quorum_failure_time, Clock::now()) == TimePoint()) {
       spdlog::warn("{}: the stop waits up to {} s for keepers to store the unlogged tables: {}",
-                   self->compute_->get_label(), self->context_.stop_keeper_timeout / 1s, states.status());
+                   self->compute_->get_label(), self->context_.stop_keeper_timeout / 1s, status);
     }
   }
 }

@@ -1,6 +1,5 @@
 #include "agent/term/keeper_space.h"
 
-#include "consensus/quorum.h"
 #include "node/catalog_peers.h"
 #include "protocol/journal_space.pb.h"
 
@@ -26,6 +25,20 @@ Task<std::vector<StatusOr<proto::JournalSpace>>> query_keepers(Context* context,
 }
 
 }  // namespace
+
+Task<consensus::QuorumView> read_keeper_view(node::Node* node, TimelineId timeline,
+                                             proto::Configuration configuration) {
+  proto::GetLogStateRequest request;
+  request.set_timeline(timeline.value);
+  std::vector<Task<StatusOr<proto::LogState>>> calls;
+  for (const proto::NodeAddress& keeper : consensus::list_keepers(configuration))
+    calls.push_back(node->client->call<proto::LogState>(keeper.address(), request, kRequestTimeout));
+  consensus::QuorumView view(std::move(configuration));
+  for (const auto& state : co_await await_all(std::move(calls))) {
+    if (state.ok()) view.update_state(*state);
+  }
+  co_return view;
+}
 
 Task<Status> check_keeper_space(Context* context, TimelineId timeline, uint64_t unlogged_bytes) {
   const consensus::QuorumView* view = context->watcher.find_view(timeline);

@@ -356,7 +356,10 @@ bool prepare_command() {
 /// that pipeline a transaction rely on the success of the statements that control it.
 void start_statement(int tag) {
   classify_statement(tag);
+  // This only anticipates the effects of the statement's execution.
+  const bool was_analyzing_statement = std::exchange(is_analyzing_statement, false);
   continue_outside_effects();
+  is_analyzing_statement = was_analyzing_statement;
   is_statement_cancelable = tag != CMDTAG_BEGIN && tag != CMDTAG_START_TRANSACTION &&
                             tag != CMDTAG_SAVEPOINT && tag != CMDTAG_RELEASE && tag != CMDTAG_ROLLBACK;
   cancelable_offset.store(is_statement_cancelable ? command_offset : UINT64_MAX, std::memory_order_relaxed);

@@ -18,19 +18,21 @@ namespace {
 
 /// Bundled libraries whose variables hold only constants and caches.
 constexpr std::string_view kStatelessLibraries[] = {
-    "_int", "amcheck", "auth_delay", "autoinc", "baton", "bloom", "btree_gin", "btree_gist", "citext", "cube",
-    "dict_int", "dict_snowball", "dict_xsyn", "earthdistance", "euc2004_sjis2004", "file_fdw",
-    "fuzzystrmatch", "hstore", "insert_username", "libpqwalreceiver", "llvmjit", "lo", "ltree", "moddatetime",
-    "pageinspect", "pg_buffercache", "pg_freespacemap", "pg_stat_statements", "pg_surgery", "pg_visibility",
-    "pg_walinspect", "pgcrypto", "pgrowlocks", "pgstattuple", "pgxml", "seg", "sslinfo", "tablefunc", "tcn",
-    "test_decoding", "tsm_system_rows", "tsm_system_time", "unaccent", "uuid-ossp",
+    "_int", "amcheck", "autoinc", "baton", "bloom", "btree_gin", "btree_gist", "citext", "cube", "dict_int",
+    "dict_snowball", "dict_xsyn", "earthdistance", "euc2004_sjis2004", "file_fdw", "fuzzystrmatch", "hstore",
+    "insert_username", "libpqwalreceiver", "llvmjit", "lo", "ltree", "moddatetime", "pageinspect",
+    "pg_buffercache", "pg_freespacemap", "pg_stat_statements", "pg_surgery", "pg_visibility", "pg_walinspect",
+    "pgcrypto", "pgrowlocks", "pgstattuple", "pgxml", "seg", "sslinfo", "tablefunc", "tcn", "test_decoding",
+    "tsm_system_rows", "tsm_system_time", "unaccent", "uuid-ossp",
     // These have state only after a call of one of kStatefulFunctions.
     "dblink", "isn"};
 /// The same, but they define settings.
-constexpr std::string_view kLibrariesWithSettings[] = {"auto_explain", "pg_prewarm", "pg_trgm", "plpgsql"};
+constexpr std::string_view kLibrariesWithSettings[] = {"auth_delay", "auto_explain", "pg_prewarm", "pg_trgm",
+                                                       "plpgsql"};
 /// Those of scripts/build-extensions, which count as listed in baton.stateless_libraries.
 constexpr std::string_view kExtensionLibraries[] = {"pg_cron", "pgaudit", "postgis-3", "postgis_topology-3",
                                                     "vector",  "wal2json"};
+constexpr const char* kVectorPrefixes[] = {"hnsw", "ivfflat"};
 constexpr std::string_view kStatefulFunctions[] = {"dblink_connect", "accept_weak_input"};
 /// The names of PostgreSQL's encoding conversions, such as utf8_and_win, start with one of these.
 constexpr std::string_view kConversionPrefixes[] = {"utf8_and_", "euc_", "latin_and_", "latin2_and_",
@@ -111,6 +113,9 @@ void record_use(Library* library) {
   if (std::ranges::count(kLibrariesWithSettings, library->name) != 0 && has_placeholder(library->name)) {
     MarkGUCPrefixReserved(library->name.c_str());
   }
+  for (const char* prefix : kVectorPrefixes) {
+    if (library->name == "vector" && has_placeholder(prefix)) MarkGUCPrefixReserved(prefix);
+  }
 }
 
 void use_library(const char* path) {
@@ -136,10 +141,10 @@ void use_function(void* address) {
 }
 
 bool is_prefix_reserved(const char* prefix) {
-  // A worker has every library of its leader's backend, and the leader has accepted the settings.
-  if (InitializingParallelWorker) return false;
-  std::string name = prefix;
-  if (name == "hnsw" || name == "ivfflat") name = "vector";
+  // A worker has every library of its leader's backend, and does not know which ones the session has used.
+  if (IsParallelWorker()) return false;
+  const std::string name =
+      std::ranges::count(kVectorPrefixes, std::string_view(prefix)) != 0 ? "vector" : prefix;
   const auto found = libraries.find(name);
   return attached_session == nullptr || found == libraries.end() || !found->second.has_settings ||
          is_listed_by_session(name);

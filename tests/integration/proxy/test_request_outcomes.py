@@ -155,6 +155,22 @@ def test_outside_effect_of_an_answered_parse_message_is_not_repeated(shared_clus
     assert get_value(observer, "SELECT count(*) FROM item") == 2
 
 
+def test_parse_message_after_the_use_of_a_foreign_table_keeps_the_session_portable(shared_cluster):
+    schema = """CREATE EXTENSION file_fdw; CREATE SERVER files FOREIGN DATA WRAPPER file_fdw;
+        CREATE FOREIGN TABLE empty (line text) SERVER files OPTIONS (filename '/dev/null')"""
+    shared_cluster.create_tenant("foreign")
+    connection = shared_cluster.connect("foreign", admin=True)
+    connection.execute(schema)
+    connection.execute("BEGIN; TABLE empty")
+    connection.execute("SELECT %s", [1])
+
+    crash_primary(shared_cluster, "foreign")
+
+    send_query(connection, "SELECT 1")
+    assert read_error(connection)[0] == "40001" and read_result(connection) is None
+    connection.execute("ROLLBACK")
+
+
 def test_logged_reply_reports_changed_parameters(shared_cluster):
     shared_cluster.create_tenant("depot", "--replicas", 1)
     blocker, setting, resetting = (shared_cluster.connect("depot", client_encoding="UTF8") for _ in range(3))

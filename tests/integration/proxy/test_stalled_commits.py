@@ -33,6 +33,15 @@ def check_writes_fail(url):
             assert sqlstate == "08007" and "quorum" in message
 
 
+def wait_for_exclusion(cluster, tenant_name, keeper_id):
+    request = f"timeline: 0x{cluster.get_tenant(tenant_name)['timeline']}"
+    wait_until(
+        lambda: f'excluded_keeper_ids: "{keeper_id}"'
+        in call_node(cluster, "keeper-1", "GetLogStateRequest", request, "LogState"),
+        f"the exclusion of {keeper_id} by keeper-1",
+    )
+
+
 @needs_namespaces
 def test_writes_fail_while_one_live_keeper_excludes_the_other():
     with run_in_namespaces(NODE_OPTIONS) as cluster:
@@ -40,12 +49,7 @@ def test_writes_fail_while_one_live_keeper_excludes_the_other():
         with check_writes_fail(cluster.get_url("depot", admin=True)):
             # Its markers in etcd would end the exclusion.
             add_partition(cluster, "keepers", ["keeper-2"], ["keeper-1", "keeper-3", *cluster.list_node_ids("etcd")])
-            request = f"timeline: 0x{cluster.get_tenant('depot')['timeline']}"
-            wait_until(
-                lambda: 'excluded_keeper_ids: "keeper-2"'
-                in call_node(cluster, "keeper-1", "GetLogStateRequest", request, "LogState"),
-                "the exclusion of keeper-2",
-            )
+            wait_for_exclusion(cluster, "depot", "keeper-2")
             cluster.kill_nodes(["keeper-3"])
 
 
@@ -75,6 +79,7 @@ def test_stalled_disks_of_the_keepers_replace_no_primary(new_cluster, monkeypatc
     expected_term = cluster.wait_for_primary()["term"]
     if len(stalled_keeper_ids) == 1:
         cluster.kill_node("keeper-3")
+        wait_for_exclusion(cluster, "main", "keeper-3")
     with cluster.connect() as connection:
         connection.execute("INSERT INTO item VALUES (1)")
         with contextlib.ExitStack() as stack:
@@ -88,3 +93,21 @@ def test_stalled_disks_of_the_keepers_replace_no_primary(new_cluster, monkeypatc
     time.sleep(3)  # An election that the stall has delayed would end in this time.
     assert cluster.query("TABLE cart") == [(1,)]
     assert cluster.wait_for_primary()["term"] == expected_term
+
+
+@needs_namespaces
+def test_primary_moves_to_an_agent_that_reaches_a_quorum_with_working_disks(monkeypatch, tmp_path):
+    preload_slow_disk_library(monkeypatch, tmp_path)
+    with run_in_namespaces({"proxy.wait_limit": "60s"}) as cluster, contextlib.ExitStack() as stack:
+        cluster.create_tenant("depot")
+        tenant = cluster.wait_for_primary("depot")
+        connection = stack.enter_context(contextlib.closing(cluster.connect("depot")))
+        add_partition(cluster, "keepers", [tenant["primary"]["agent"], "keeper-1"], ["keeper-3"])
+        connection.execute("CREATE TABLE item (id int)")
+        stack.callback(set_write_delay, cluster, "keeper-2", 0)
+        set_write_delay(cluster, "keeper-2", 600_000)
+
+        send_query(connection, "INSERT INTO item VALUES (1)")
+
+        assert read_result(connection, timeout=70).command_tuples == 1
+        assert cluster.wait_for_primary("depot")["primary"]["agent"] != tenant["primary"]["agent"]

@@ -61,6 +61,7 @@ def test_placeholder_leaves_the_default_of_a_library(open_tenant, tenant_value, 
         ("pg_trgm.custom", LOAD_LIBRARY),
         ("hnsw.custom", "LOAD 'vector'"),
         ("ivfflat.custom", "LOAD 'vector'"),
+        ("auth_delay.custom", "LOAD 'auth_delay'"),
     ],
 )
 def test_library_of_another_session_keeps_a_parameter_with_its_prefix(open_tenant, name, statement):
@@ -73,6 +74,12 @@ def test_library_of_another_session_keeps_a_parameter_with_its_prefix(open_tenan
 
     query = f"SET LOCAL debug_parallel_query = on; SELECT current_setting('{name}', true)"
     assert query_every_backend(owners, query) == ["7"] * len(owners)
+    owners[0].query(
+        f"CREATE FUNCTION read_value() RETURNS text PARALLEL SAFE SET {name} = 8 RETURN current_setting('{name}')"
+    )
+    assert query_every_backend(owners, "SET LOCAL debug_parallel_query = on; SELECT read_value()") == ["8"] * 3
+    # Its own first use of the library removes the parameter.
+    assert query_every_backend(owners, f"{statement}; SELECT current_setting('{name}', true)") == [None] * 3
 
 
 def test_escaped_application_name_is_restored_whole_and_silently(open_tenant):

@@ -8,6 +8,7 @@ from contextlib import ExitStack, closing
 
 import pytest
 
+from support.disks import preload_slow_disk_library, set_write_delay
 from support.libpq_requests import send_query
 from support.processes import freeze_tree, resume_processes
 from support.storage import freeze_pageservers
@@ -69,6 +70,25 @@ def test_stop_waits_for_stopped_keepers(new_cluster):
         time.sleep(14)
         for keeper_id in ("keeper-1", "keeper-2"):
             cluster.start_node(keeper_id)
+        result.result()
+
+    assert cluster.query(STATE_QUERY) == [(1000, 2)]
+
+
+def test_stop_waits_for_keepers_with_stalled_disks(new_cluster, monkeypatch, tmp_path):
+    cluster = new_cluster
+    preload_slow_disk_library(monkeypatch, tmp_path)
+    cluster.start()
+    create_state(cluster)
+    agent_id = cluster.get_tenant()["primary"]["agent"]
+
+    with ThreadPoolExecutor(1) as executor:
+        with ExitStack() as stack:
+            for keeper_id in ("keeper-1", "keeper-2"):
+                stack.callback(set_write_delay, cluster, keeper_id, 0)
+                set_write_delay(cluster, keeper_id, 600_000)
+            result = executor.submit(cluster.stop_node, agent_id)
+            time.sleep(18)  # This outlasts the drain and hang_timeout.
         result.result()
 
     assert cluster.query(STATE_QUERY) == [(1000, 2)]

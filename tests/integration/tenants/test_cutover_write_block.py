@@ -290,3 +290,13 @@ def test_import_keeps_a_read_only_default_unless_a_cutover_has_set_it(shared_clu
         expected_settings = ["work_mem=9MB"] + ([] if is_closed else ["default_transaction_read_only=on"])
         query = "SELECT setconfig FROM pg_db_role_setting WHERE setrole = 0"
         assert execute_on(depot.get_tenant_url(), query) == [(expected_settings,)]
+
+
+def test_repeated_cutover_does_not_name_a_tenant_that_has_gone_back(shared_cluster):
+    with start_source(shared_cluster) as depot:
+        prepare_direction(depot, is_back=False)
+        depot.run("cutover", "--reverse")
+        depot.run("cutover", "--back")
+
+        for options in ([], ["--reverse"]):
+            assert "has gone back" in depot.get_refusal("cutover", *options)
