@@ -191,6 +191,7 @@ It has no logical slot, clock shift or loss of unsynced writes. The later commit
 
 An independent tester (a model) ran two clusters side by side on e5da7769, once and for 1,020 s each, with a recorder and a checker that are not part of the repository. A CI run and other work shared the 32 cores, at a load average of 22 to 107 (median 77).
 **Both runs failed: they showed four known issues and one new error, but no lost commit and no wrong answer.** Each had two replicas, two proxies, two logical slots and a subscriber, 31 kinds of fault, and a final wipe of one keeper and all agents, page servers and proxies.
+It was not repeated after the later fixes of [stalled disks](bugs/stalled-keeper-disks-empty-unlogged-tables.md), the wait limit, sessions and cutovers.
 
 | Run | Set-up | Faults | Requests | Commits | Terms |
 | --- | --- | --- | --- | --- | --- |

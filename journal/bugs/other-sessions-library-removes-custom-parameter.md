@@ -7,10 +7,13 @@
 **Cause.** A reserved prefix applies only to the sessions that have used its library, which was found by the prefix's name. That missed the two prefixes of pgvector.
 A parallel worker loads all libraries of its leader's backend, and enforced every prefix.
 
-**Fix.** Those prefixes belong to `vector`, and a worker accepts the settings that its leader has.
+**Fix.** Those prefixes belong to `vector`, and a worker enforces no prefix.
+
+**Failed attempt.** Another independent tester (a model) showed that a session's own first use of pgvector then kept a misspelled parameter, which is fixed. It also found the original
+bug for `auth_delay`, and for a function's `SET` clause in a worker.
 
 **Remainder.** A library in `baton.stateless_libraries` whose prefix differs from its name still removes such parameters.
 
 **Cost.** None.
 
-**Test.** `test_library_of_another_session_keeps_a_parameter_with_its_prefix` in `tests/integration/sessions/test_setting_switch.py`. All three cases failed without the fix.
+**Test.** `test_library_of_another_session_keeps_a_parameter_with_its_prefix` in `tests/integration/sessions/test_setting_switch.py`. Each case failed without the fix.
