@@ -12,6 +12,8 @@ A parallel worker loads all libraries of its leader's backend, and enforced ever
 **Failed attempt.** Another independent tester (a model) showed that a session's own first use of pgvector then kept a misspelled parameter, which is fixed. It also found the original
 bug for `auth_delay`, and for a function's `SET` clause in a worker.
 
+**Open regression.** A worker now accepts a `SET` clause that PostgreSQL refuses (`tests/known_issues/parallel-worker-accepts-reserved-prefix`). That is preferable to failing a valid query.
+
 **Remainder.** A library in `baton.stateless_libraries` whose prefix differs from its name still removes such parameters.
 
 **Cost.** None.

@@ -8,9 +8,10 @@
 
 **Fix.** It refuses `--reverse` before any change, unless the earlier cutover prepared that stream. The tenant may have commits by then, which a new slot would miss.
 
-Another independent tester (a model) then showed that a cutover after `--back` pointed the clients at the closed tenant. That is refused too.
+Another independent tester (a model) then showed that a cutover after `--back` pointed the clients at the closed tenant. A third showed the same after a killed `--back`.
+A closed tenant is now refused.
 
 **Cost.** None.
 
-**Test.** `test_repeated_cutover_refuses_a_reverse_stream_that_the_first_has_omitted` and `test_repeated_cutover_does_not_name_a_tenant_that_has_gone_back`
+**Test.** `test_repeated_cutover_refuses_a_reverse_stream_that_the_first_has_omitted` and both `test_repeated_cutover_does_not_name_a_tenant_*`
 in `tests/integration/tenants/test_cutover_write_block.py`. Each failed without its fix.

@@ -13,7 +13,12 @@ while the other keepers form no quorum. A hung compute sends no WAL, so it is st
 **Failed attempt.** At first the probe counted only the keepers that its agent reaches. Another independent tester (a model) cut that agent off from one keeper and stalled a second:
 no write succeeded in 123 s, although another agent had a working quorum. An unreachable keeper now counts as writable unless a writable one has excluded it.
 
-**Cost.** One more field, which keepers of 0.2.0 do not set. A stall that begins before a dead keeper is excluded still replaces the primary.
+**Cost.** One more field, which keepers of 0.2.0 do not set.
+
+**Open.** A third independent tester (a model) showed that the primary is still replaced if the dead keeper is not excluded: when both faults come together, or the keepers cannot reach etcd.
+The first version covered that case, and `test_stalled_disks_of_the_keepers_replace_no_primary` now waits for the exclusion. The agent would have to ask the other candidates which keepers they reach.
+If instead the stalled keeper is excluded first, the writer falls silent, and a candidate is elected before its next heartbeat. The scripts are
+`dead-keeper-after-stalled-disk-empties-unlogged-table` and `released-keeper-exclusion-empties-unlogged-table` in `tests/known_issues`.
 
 **Open regression.** If the disks of all keepers stall, the proxy has no sign of a backend's flush. The needless swap ended such a request after 15.7 s, and now nothing does
 (`tests/known_issues/flush-behind-stalled-disks-exceeds-wait-limit`). The fix stays, because the swap lost rows. The keepers would have to report their pending writes to the proxies; that was not tried.

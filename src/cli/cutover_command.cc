@@ -84,16 +84,16 @@ Status finish_killed_cutover(const ImportStream& stream, const CutoverOptions& o
         "tenant {} follows no source: it is not from \"tenant import --follow\", or is cut over",
         options.name);
   }
-  const ReverseStream reverse(stream);
-  ASSIGN_OR_RETURN(const WriteBlock tenant_block, WriteBlock::create(reverse.get_stream().source_database));
-  ASSIGN_OR_RETURN(const bool has_gone_back, tenant_block.is_committed(reverse.get_stream().slot_name));
-  if (has_gone_back) {
-    return make_error(
-        StatusCode::kFailedPrecondition,
-        "tenant {} has gone back to its source and is closed: open the source, or import it again",
-        options.name);
+  ASSIGN_OR_RETURN(const std::string connection_limit,
+                   run_query(stream.tenant_url,
+                             "SELECT datconnlimit FROM pg_database WHERE datname = current_database()"));
+  if (connection_limit == "0") {
+    return make_error(StatusCode::kFailedPrecondition,
+                      "tenant {} is closed with CONNECTION LIMIT 0, as --back leaves it. If that command was "
+                      "killed, repeat it or run the statements that it printed; otherwise use the source",
+                      options.name);
   }
-  ASSIGN_OR_RETURN(const bool is_reversed, reverse.is_prepared());
+  ASSIGN_OR_RETURN(const bool is_reversed, ReverseStream(stream).is_prepared());
   if (options.keeps_source_current && !is_reversed) {
     return make_error(StatusCode::kFailedPrecondition,
                       "tenant {} is already cut over, and its source does not follow it: --reverse cannot be "

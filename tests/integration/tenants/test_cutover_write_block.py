@@ -299,4 +299,16 @@ def test_repeated_cutover_does_not_name_a_tenant_that_has_gone_back(shared_clust
         depot.run("cutover", "--back")
 
         for options in ([], ["--reverse"]):
-            assert "has gone back" in depot.get_refusal("cutover", *options)
+            assert "is closed" in depot.get_refusal("cutover", *options)
+
+
+def test_repeated_cutover_does_not_name_a_tenant_that_a_killed_return_has_closed(shared_cluster):
+    with start_source(shared_cluster) as depot:
+        prepare_direction(depot, is_back=False)
+        depot.run("cutover", "--reverse")
+        with psycopg.connect(depot.superuser_url, autocommit=True) as blocker:
+            blocker.execute("SELECT pg_advisory_lock(1)")
+            with depot.start("cutover", "--back"):
+                wait_for_refresh(depot.superuser_url)
+
+        assert "is closed" in depot.get_refusal("cutover")
