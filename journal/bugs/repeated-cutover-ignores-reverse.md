@@ -9,7 +9,8 @@
 **Fix.** It refuses `--reverse` before any change, unless the earlier cutover prepared that stream. The tenant may have commits by then, which a new slot would miss.
 
 Another independent tester (a model) then showed that a cutover after `--back` pointed the clients at the closed tenant. A third showed the same after a killed `--back`.
-A closed tenant is now refused.
+A tenant that `--back` has closed is now refused. The first version also refused one that its operator had closed, and advised the use of the outdated source. A fourth tester showed that,
+and `test_repeated_cutover_accepts_a_tenant_that_its_operator_has_closed` failed on it.
 
 **Cost.** None.
 

@@ -84,10 +84,11 @@ Status finish_killed_cutover(const ImportStream& stream, const CutoverOptions& o
         "tenant {} follows no source: it is not from \"tenant import --follow\", or is cut over",
         options.name);
   }
-  ASSIGN_OR_RETURN(const std::string connection_limit,
-                   run_query(stream.tenant_url,
-                             "SELECT datconnlimit FROM pg_database WHERE datname = current_database()"));
-  if (connection_limit == "0") {
+  // Only --back records a write block in the tenant.
+  ASSIGN_OR_RETURN(const std::string has_write_block, run_query(stream.tenant_url, R"(
+    SELECT count(*) > 0 FROM pg_db_role_setting JOIN pg_database ON setdatabase = oid, unnest(setconfig) AS setting
+    WHERE datname = current_database() AND setrole = 0 AND datconnlimit = 0 AND setting ~ '^baton_import[.]')"));
+  if (has_write_block == "t") {
     return make_error(StatusCode::kFailedPrecondition,
                       "tenant {} is closed with CONNECTION LIMIT 0, as --back leaves it. If that command was "
                       "killed, repeat it or run the statements that it printed; otherwise use the source",

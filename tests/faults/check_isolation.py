@@ -24,8 +24,9 @@ def list_edges(history, level, rules_level):
             continue
         if reader.is_acknowledged() or reader.final_lengths:
             dependencies.append((history.find_writer(key, observation.length), reader))
-            # PostgreSQL takes no predicate lock for ON CONFLICT, and ROLLBACK TO releases the row's lock.
-            if not (rules_level == lists.SERIALIZABLE and request.is_upsert and request.is_rolled_back):
+            # PostgreSQL takes no predicate lock for the upsert of an absent row, and ROLLBACK TO removes that row.
+            has_no_lock = request.is_upsert and request.is_rolled_back and observation.length == 0
+            if not (rules_level == lists.SERIALIZABLE and has_no_lock):
                 anti_dependencies.append((reader, history.find_writer(key, observation.length + 1)))
     return [
         [(source.token, target.token) for source, target in edges if source and target and source is not target]

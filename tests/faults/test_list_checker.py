@@ -158,16 +158,19 @@ def test_only_serializable_forbids_write_skew(history):
 
 
 @pytest.mark.parametrize("is_upsert", [False, True])
-def test_rolled_back_append_is_a_serializable_read_unless_it_is_an_upsert(history, is_upsert):
-    history.add_append(0, 0, "c1")
-    history.add_commit(0.5, "c")
-    history.add_append(1, 0, "c1 a1", is_rolled_back=True, is_upsert=is_upsert)
+@pytest.mark.parametrize("prefix", ["", "c1 "], ids=["absent", "existing"])
+def test_rolled_back_append_is_a_serializable_read_unless_it_upserts_an_absent_row(history, is_upsert, prefix):
+    if prefix:
+        history.add_append(0, 0, "c1")
+        history.add_commit(0.5, "c")
+    history.add_append(1, 0, f"{prefix}a1", is_rolled_back=True, is_upsert=is_upsert)
     history.add_append(2, 1, "a2")
-    history.add_append(2, 0, "c1 b1")
+    history.add_append(2, 0, f"{prefix}b1")
     history.add_read(2.5, "b", {1: ""})
     for token in "ab":
         history.add_commit(3, token)
-    assert history.get_rules("c1 b1", "a2") == (set() if is_upsert else history.get_cycle_rules(SERIALIZABLE))
+    expected_rules = set() if is_upsert and not prefix else history.get_cycle_rules(SERIALIZABLE)
+    assert history.get_rules(f"{prefix}b1", "a2") == expected_rules
 
 
 def test_rolled_back_upsert_has_the_snapshot_of_its_transaction(history):

@@ -312,3 +312,12 @@ def test_repeated_cutover_does_not_name_a_tenant_that_a_killed_return_has_closed
                 wait_for_refresh(depot.superuser_url)
 
         assert "is closed" in depot.get_refusal("cutover")
+
+
+def test_repeated_cutover_accepts_a_tenant_that_its_operator_has_closed(shared_cluster):
+    with start_source(shared_cluster) as depot:
+        prepare_direction(depot, is_back=False)
+        depot.run("cutover")
+        execute_on(depot.get_tenant_url(), "ALTER DATABASE depot CONNECTION LIMIT 0")
+
+        assert "has all data" in depot.run("cutover")
